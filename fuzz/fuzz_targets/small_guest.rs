@@ -7,7 +7,7 @@ use spanvm_membership::{Member, Shape, View, first_view};
 use spanvm_units::{Tolerance, NodeId, PAGE_BYTES};
 
 const SHAPE: Shape =
-    Shape { vcpus: 0, ram_pages: 24, slab_pages: 4, protect: true, interpret: true, disk_pages: 0, allows_hub: true, tolerance: Tolerance::OneLoss };
+    Shape { vcpus: 0, ram_pages: 24, slab_pages: 4, protect: true, interpret: true, disk_pages: 0, allows_hub: true, tolerance: Tolerance::ONE_LOSS };
 
 pub fn view(vcpus: u16) -> View {
     let address = |id| SocketAddr::from(([127, 0, 0, 1], id as u16));

@@ -10,14 +10,14 @@
 //! are written all the time.
 
 use std::fs::File;
-use std::sync::OnceLock;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::{fmt, io};
 
-use crate::Frame;
 use crate::bank::Bank;
 use crate::spill::{Failures, Spill, SpillError};
+use crate::{Frame, Log, LogFile};
 
 /// So much of the file is in RAM at a time, unless a division leaves room for more.
 const BUDGET_PER_CACHED_PAGE: usize = 256;
@@ -34,6 +34,7 @@ pub struct Pool {
     /// Takes the place of `whole`.
     division: OnceLock<Division>,
     spill: Spill,
+    logs: Arc<LogFile>,
     /// How large the file could grow, and how much of a burst it could not take.
     file_pages: AtomicUsize,
     reserve_pages: AtomicUsize,
@@ -64,6 +65,7 @@ impl Pool {
             whole: Bank::new(budget_pages)?,
             division: OnceLock::new(),
             spill: Spill::new(spill),
+            logs: Arc::default(),
             file_pages: AtomicUsize::new(usize::MAX),
             reserve_pages: AtomicUsize::new(0),
         })
@@ -75,6 +77,26 @@ impl Pool {
     pub fn stopping_with(mut self, stop: fn(SpillError) -> !) -> Self {
         self.spill.failures = Failures::new(stop);
         self
+    }
+
+    /// Gives it a file for its logs, which are in RAM otherwise.
+    pub fn logging_to(self, logs: Arc<LogFile>) -> Self {
+        Self { logs, ..self }
+    }
+
+    /// Where its logs are.
+    pub fn logs(&self) -> &Arc<LogFile> {
+        &self.logs
+    }
+
+    /// The records of a log that cannot be done without. If they cannot be read, the pool stops or waits, as for a frame.
+    pub fn read_log(&self, log: &Log) -> Vec<u8> {
+        self.spill.failures.outlast(|| {
+            log.read().map_err(|error| match error.kind() {
+                io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof => SpillError::DamagedLog(error),
+                _ => SpillError::ReadLog(error),
+            })
+        })
     }
 
     /// From now on only damage that it cannot mend stops it. A thread that finds the file full or failing waits until that has passed.

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeSet, HashSet};
 
-use crate::view::{Inheritance, MAX_STRIPE_WIDTH, Parity, Stripe, View};
-use crate::{Load, NodeId, Room, SlabId};
+use crate::view::{Code, Inheritance, MAX_STRIPE_WIDTH, Parity, Stripe, View};
+use crate::{NodeId, Room, SlabId};
 
 /// A rule that a view breaks.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -49,7 +49,8 @@ impl View {
 
         let found = before.successor(whole);
         let seeded = found.stripes.iter().filter(|stripe| stripe.seeded);
-        let complete: HashSet<Parity> = seeded.flat_map(Stripe::parities).chain(found.degraded).collect();
+        let complete: HashSet<Parity> =
+            seeded.flat_map(Stripe::parities).chain(before.degraded.clone()).collect();
         let was_complete = |stripe: &Stripe| stripe.parities().all(|parity| complete.contains(&parity));
         let newest = before.stripes.iter().map(|stripe| stripe.id).max();
         for stripe in &self.stripes {
@@ -68,8 +69,14 @@ impl View {
         let (held, wanted) = (before.loads(), self.loads());
         for (member, load) in self.members.iter().filter_map(|member| Some((member, wanted.get(&member.id)?)))
         {
-            let had_pages = held.get(&member.id).map_or(0, Load::pages);
-            let fits = load.pages() <= Room::most_load_pages(self.shape, member).max(had_pages);
+            let mut had = held.get(&member.id).copied().unwrap_or_default();
+            // A lost slab goes where its parity is, even if that has had no frames.
+            let from_logs = self.inheritances.iter().filter(|it| {
+                (it.from.holder, it.from.code) == (member.id, Code::Weighted)
+                    && self.shape.tolerance.logs_parity()
+            });
+            had.home_pages += from_logs.count() as u64 * u64::from(self.shape.slab_pages);
+            let fits = Room::fits(self.shape, member, *load) || !load.exceeds(&had);
             require!(fits, "node {} is given more than it has room for", member.id);
         }
 
@@ -139,10 +146,5 @@ impl View {
         }
         require!(self.is_striped() || self.resume.is_some(), "a slab starts in no stripe");
         Ok(())
-    }
-
-    /// Whether every slab is in a stripe, or in several.
-    fn is_striped(&self) -> bool {
-        BTreeSet::from_iter(self.stripes.iter().flat_map(|stripe| &stripe.slabs)).len() == self.homes.len()
     }
 }

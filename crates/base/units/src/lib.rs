@@ -22,7 +22,7 @@ pub use check::Violation;
 pub use footprint::{Footprint, Use};
 pub use load::Load;
 pub use room::Room;
-pub use tolerance::{MIN_MEMBERS_FOR_TWO_LOSSES, Tolerance};
+pub use tolerance::{LOG_PAGES_PER_PARITY_PAGE, MIN_MEMBERS_FOR_TWO_LOSSES, Medium, Tolerance};
 pub use view::{Code, DiskNews, Inheritance, Member, Parity, Replica, Resume, Ruling, Shape, Stripe, View};
 pub use view::{MAX_STRIPE_WIDTH, MIN_COPIES, MIN_PROTECTED_MEMBERS, REPLICAS};
 pub use words::{LINE_WORDS, Rights, WORD_BYTES, Words};

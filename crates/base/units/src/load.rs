@@ -2,16 +2,18 @@
 
 use std::collections::BTreeMap;
 
-use crate::view::{Member, Shape, Stripe};
-use crate::{NodeId, SlabId};
+use crate::view::{Code, Member, Shape, Stripe};
+use crate::{LOG_PAGES_PER_PARITY_PAGE, NodeId, SlabId};
 
 /// What a node holds of a layout.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Load {
     /// The guest memory that it is home to.
     pub home_pages: u64,
-    /// The parity that it holds.
+    /// The parity that it holds in frames.
     pub parity_pages: u64,
+    /// The most that the logs of its other parity take of its disk.
+    pub log_pages: u64,
 }
 
 impl Load {
@@ -21,8 +23,8 @@ impl Load {
         for (slab, &home) in (0..).map(SlabId).zip(homes) {
             loads.entry(home).or_default().home_pages += u64::from(shape.pages_in(slab));
         }
-        for holder in stripes.iter().flat_map(Stripe::holders) {
-            loads.entry(holder).or_default().parity_pages += u64::from(shape.slab_pages);
+        for (holder, code) in stripes.iter().flat_map(|stripe| stripe.holders().zip(Code::ALL)) {
+            loads.entry(holder).or_default().add_parity(shape, code, shape.slab_pages.into());
         }
         loads
     }
@@ -40,7 +42,22 @@ impl Load {
         loaded.min_by_key(|(member, load)| load.spare_on(member)).expect("a layout has a member")
     }
 
-    /// Both together.
+    /// Counts some pages of a parity, wherever such a parity is kept.
+    pub fn add_parity(&mut self, shape: Shape, code: Code, pages: u64) {
+        match code {
+            Code::Weighted if shape.tolerance.logs_parity() => {
+                self.log_pages += pages * LOG_PAGES_PER_PARITY_PAGE
+            }
+            Code::Weighted | Code::Xor => self.parity_pages += pages,
+        }
+    }
+
+    /// Whether it has more frames than another, or more logs.
+    pub fn exceeds(&self, other: &Self) -> bool {
+        self.pages() > other.pages() || self.log_pages > other.log_pages
+    }
+
+    /// All of its frames.
     pub fn pages(&self) -> u64 {
         self.home_pages + self.parity_pages
     }

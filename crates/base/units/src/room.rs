@@ -4,13 +4,13 @@
 //! an eighth of its budget as working room all the same, since it is better to spill than to crawl. A guest that does
 //! not fit in RAM has just that eighth from the start. Nodes, `spanvm run` and `spanvm plan` all go by this.
 //!
-//! The file is never planned to be larger than the node's folder has room for. The working room gives way first.
+//! The file is never planned to be larger than the node's folder has room for, beside the logs of a second parity. The working room gives way first.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::NodeId;
 use crate::load::Load;
 use crate::view::{Member, Shape, View};
+use crate::{LOG_PAGES_PER_PARITY_PAGE, NodeId};
 
 const WORKING_SHARE: u64 = 8;
 /// A file may grow by one part in so many beyond what is planned, for bursts of undo and of messages.
@@ -28,10 +28,12 @@ const LEAST_TIGHT_UNDO_PAGES: u64 = 3072;
 pub struct Room {
     /// The guest memory that it is home to.
     pub home_pages: u64,
-    /// The parity that it holds.
+    /// The parity that it holds in frames.
     pub parity_pages: u64,
     /// How much of those two is in a file.
     pub file_pages: u64,
+    /// The most that its second parity takes of its disk, if that is kept there.
+    pub log_pages: u64,
     /// What it has for copies and undo.
     pub working_pages: u64,
     /// How much of that the undo of one epoch may take.
@@ -48,7 +50,7 @@ impl Room {
         let (working_pages, lasting_pages) = match (shape.disk_pages, has_resumed) {
             (0, false) => (spare, None),
             (0, true) => {
-                let affordable = (budget + plannable_file_pages(member)).saturating_sub(load.pages());
+                let affordable = (budget + plannable_file_pages(member, load)).saturating_sub(load.pages());
                 (spare.max(eighth.min(affordable.max(shape.reserve_pages().into()))), None)
             }
             _ => (eighth, Some(divided_lasting_pages(budget))),
@@ -59,19 +61,20 @@ impl Room {
         if working_pages < budget / TIGHT_SHARE {
             undo_pages = undo_pages.min(LEAST_TIGHT_UNDO_PAGES.max(budget / TIGHT_UNDO_SHARE));
         }
-        let Load { home_pages, parity_pages } = load;
-        Self { home_pages, parity_pages, file_pages, working_pages, undo_pages, lasting_pages }
+        let Load { home_pages, parity_pages, log_pages } = load;
+        Self { home_pages, parity_pages, file_pages, log_pages, working_pages, undo_pages, lasting_pages }
     }
 
-    /// The most slabs and parity that a member may be given in a view after the first.
-    pub fn most_load_pages(shape: Shape, member: &Member) -> u64 {
-        let (budget, file_pages) = (u64::from(member.budget_pages), plannable_file_pages(member));
-        match shape.disk_pages {
+    /// Whether a member may be given a load in a view after the first.
+    pub fn fits(shape: Shape, member: &Member, load: Load) -> bool {
+        let (budget, file_pages) = (u64::from(member.budget_pages), plannable_file_pages(member, load));
+        let most_pages = match shape.disk_pages {
             0 => budget
                 .saturating_sub(shape.reserve_pages().into())
                 .max(budget - budget / WORKING_SHARE + file_pages),
             _ => divided_lasting_pages(budget) + file_pages,
-        }
+        };
+        load.pages() <= most_pages && load.log_pages <= member.spill_pages.into()
     }
 
     /// How much of its slabs and parity is in RAM.
@@ -79,14 +82,24 @@ impl Room {
         self.home_pages + self.parity_pages - self.file_pages
     }
 
+    /// Its share of a snapshot.
+    pub fn snapshot_pages(&self) -> u64 {
+        self.home_pages + self.parity_pages + self.log_pages / LOG_PAGES_PER_PARITY_PAGE
+    }
+
     /// The most that its file grows to.
     pub fn most_file_pages(&self) -> u64 {
         self.file_pages + self.file_pages / SLACK_SHARE
     }
+
+    /// The same with its logs.
+    pub fn most_disk_pages(&self) -> u64 {
+        self.most_file_pages() + self.log_pages
+    }
 }
 
-fn plannable_file_pages(member: &Member) -> u64 {
-    u64::from(member.spill_pages) * SLACK_SHARE / (SLACK_SHARE + 1)
+fn plannable_file_pages(member: &Member, load: Load) -> u64 {
+    u64::from(member.spill_pages).saturating_sub(load.log_pages) * SLACK_SHARE / (SLACK_SHARE + 1)
 }
 
 fn divided_lasting_pages(budget_pages: u64) -> u64 {
@@ -98,7 +111,11 @@ impl View {
     pub fn loads(&self) -> BTreeMap<NodeId, Load> {
         let mut loads = Load::of_all(self.shape, &self.homes, &self.stripes);
         for parity in &self.degraded {
-            loads.entry(parity.holder).or_default().parity_pages += u64::from(self.shape.slab_pages);
+            loads.entry(parity.holder).or_default().add_parity(
+                self.shape,
+                parity.code,
+                self.shape.slab_pages.into(),
+            );
         }
         loads
     }
@@ -117,7 +134,8 @@ impl View {
         let new = self.stripes.iter().filter(|stripe| !stripe.seeded);
         let holders = BTreeSet::from_iter(new.flat_map(|stripe| stripe.holders()));
         let claims = |(member, (id, room)): (&Member, (NodeId, Room))| {
-            (holders.contains(&id) && room.file_pages > 0 && member.spill_pages < u32::MAX).then_some(id)
+            (holders.contains(&id) && room.most_disk_pages() > 0 && member.spill_pages < u32::MAX)
+                .then_some(id)
         };
         self.members.iter().zip(self.rooms()).filter_map(claims).collect()
     }

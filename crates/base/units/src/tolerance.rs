@@ -4,33 +4,45 @@ use serde::{Deserialize, Serialize};
 
 /// The fewest members that can lose two at once: a majority must be left.
 pub const MIN_MEMBERS_FOR_TWO_LOSSES: usize = 5;
+/// The most disk that a page of a second parity takes, with the changes that have not been added to it yet.
+pub const LOG_PAGES_PER_PARITY_PAGE: u64 = 3;
 
-/// What the user has asked of a guest's protection.
+/// How a guest is protected. It is the same in every view.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Tolerance {
-    /// One parity, and one backup of each checkpoint.
-    #[default]
-    OneLoss,
-    /// Two of each, so any two nodes may be lost, and output stays protected through the repair of one loss.
-    ///
-    /// It is off by default, because it doubles the RAM and the traffic of parity, and the second parity cannot go to disk.
-    /// Turn it on for long jobs on five nodes or more that have the RAM. See `journal/second-parity.md`.
-    TwoLosses {
-        /// For how many seconds two members may be silent together before they count as gone. By default silence never does.
-        evict_after_s: Option<u32>,
-        /// Whether output may leave although one more loss would take the state behind it.
-        unprotected_output: bool,
-    },
+pub struct Tolerance {
+    /// Where its stripes have a second parity. With one, each checkpoint has a second backup too.
+    pub second_parity: Option<Medium>,
+    /// For how many seconds two members may be silent together before they count as gone. By default silence never does.
+    pub evict_after_s: Option<u32>,
+    /// Whether output may leave although one more loss would take the state behind it.
+    pub unprotected_output: bool,
+}
+
+/// Where a parity is kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Medium {
+    /// In its holder's frames.
+    Ram,
+    /// In a log on its holder's disk.
+    Disk,
 }
 
 impl Tolerance {
-    /// How many losses that is.
-    pub fn losses(self) -> usize {
-        if self == Self::OneLoss { 1 } else { 2 }
+    /// One parity, and one backup of each checkpoint.
+    pub const ONE_LOSS: Self = Self { second_parity: None, evict_after_s: None, unprotected_output: false };
+
+    /// Two of each.
+    pub const fn two_losses(medium: Medium) -> Self {
+        Self { second_parity: Some(medium), ..Self::ONE_LOSS }
     }
 
-    /// Whether output waits for protection for as long as that takes.
-    pub fn always_protects_output(self) -> bool {
-        matches!(self, Self::TwoLosses { unprotected_output: false, .. })
+    /// How many losses that is.
+    pub fn losses(self) -> usize {
+        1 + usize::from(self.second_parity.is_some())
+    }
+
+    /// Whether second parities are on disk.
+    pub fn logs_parity(self) -> bool {
+        self.second_parity == Some(Medium::Disk)
     }
 }

@@ -177,7 +177,7 @@ pub struct View {
     pub stripes: Vec<Stripe>,
     /// One for each slab whose home differs from the view before, or whose rebuild that view left unfinished.
     pub inheritances: Vec<Inheritance>,
-    /// The spare parities of stripes that have lost a part. They are kept up to date until the view is whole.
+    /// The spare parities of stripes that have lost a part. They are kept up to date until other stripes cover every slab.
     #[serde(default)]
     pub degraded: Vec<Parity>,
     /// The node that runs each vCPU.
@@ -205,8 +205,14 @@ impl Shape {
             interpret: false,
             disk_pages: 0,
             allows_hub: true,
-            tolerance: Tolerance::OneLoss,
+            tolerance: Tolerance::ONE_LOSS,
         }
+    }
+
+    /// The same guest in slabs of half the size, if they may be so small.
+    #[must_use]
+    pub fn with_smaller_slabs(self) -> Self {
+        Self { slab_pages: MIN_SLAB_PAGES.max(self.slab_pages / 2), ..self }
     }
 
     /// How many pages a slab has. Only the last can be short.
@@ -235,6 +241,11 @@ impl Shape {
     }
 }
 
+impl Code {
+    /// In the order of a stripe's holders.
+    pub const ALL: [Self; 2] = [Self::Xor, Self::Weighted];
+}
+
 impl Stripe {
     /// The nodes that keep its parities.
     pub fn holders(&self) -> impl Iterator<Item = NodeId> + use<> {
@@ -244,7 +255,7 @@ impl Stripe {
     /// Its parities, the XOR first.
     pub fn parities(&self) -> impl Iterator<Item = Parity> {
         let parity = |(holder, code)| Parity { stripe: self.id, slabs: self.slabs.clone(), holder, code };
-        self.holders().zip([Code::Xor, Code::Weighted]).map(parity)
+        self.holders().zip(Code::ALL).map(parity)
     }
 
     /// Whether its slabs and its parities would all be on different nodes, given these homes.
@@ -273,6 +284,18 @@ impl View {
     /// Whether every slab is in one of some stripes that do not overlap.
     pub fn covers_all<'a>(&self, stripes: impl IntoIterator<Item = &'a Stripe>) -> bool {
         stripes.into_iter().map(|stripe| stripe.slabs.len()).sum::<usize>() == self.homes.len()
+    }
+
+    /// Whether it has stripes, and each has two parities.
+    pub fn has_second_parity(&self) -> bool {
+        !self.stripes.is_empty() && self.stripes.iter().all(|stripe| stripe.second_holder.is_some())
+    }
+
+    /// Whether every slab is in a stripe, or in several.
+    pub fn is_striped(&self) -> bool {
+        let mut is_covered = vec![false; self.homes.len()];
+        self.stripes.iter().flat_map(|stripe| &stripe.slabs).for_each(|slab| is_covered[slab.index()] = true);
+        !is_covered.contains(&false)
     }
 
     /// The node that runs a vCPU.
@@ -308,7 +331,9 @@ impl View {
         let mut view = Self { id: self.id.next(), ..self.clone() };
         view.stripes.iter_mut().for_each(|stripe| stripe.seeded |= whole);
         view.inheritances.retain(|inheritance| !whole && inheritance.from.slabs.len() > 1);
-        view.degraded.retain(|_| !whole);
+        if whole && self.is_striped() {
+            view.degraded.clear();
+        }
         view
     }
 

@@ -25,7 +25,7 @@ const SHAPE: Shape = Shape {
     interpret: false,
     disk_pages: 0,
     allows_hub: true,
-    tolerance: Tolerance::OneLoss,
+    tolerance: Tolerance::ONE_LOSS,
 };
 const STEPS: u64 = 2000;
 /// The steps are a few quanta's work, and so should take a few rounds of 40 million instructions.

@@ -47,8 +47,8 @@ pub(crate) enum Fault {
 pub(crate) struct Nemesis {
     faults_left: u32,
     last_id: NodeId,
-    /// Until when each pause or cut may matter, and the node that it silences, if it is to others as a crash is.
-    disturbances: Vec<(Duration, Option<NodeId>)>,
+    /// Until when each pause or cut may matter.
+    disturbances: Vec<Duration>,
     pub last_fault_at: Duration,
     pub may_have_lost_two: bool,
     /// The guest must stay frozen until then.
@@ -71,12 +71,6 @@ impl Nemesis {
             may_have_lost_two,
             no_view_before: Duration::ZERO,
         }
-    }
-
-    /// Whether no pause or cut has mattered since then, but of nodes that this view is rid of.
-    pub fn was_calm_since(&self, time: Duration, view: &View) -> bool {
-        let is_gone = |node| view.member(node).is_none();
-        self.disturbances.iter().all(|&(until, silenced)| until <= time || silenced.is_some_and(is_gone))
     }
 }
 
@@ -167,11 +161,11 @@ impl World {
                 self.crash();
             }
             7..10 => self.pause(victim),
-            10..12 => self.cut(others.iter().flat_map(both_ways).collect(), Some(victim)),
-            12 => self.cut(both_ways(&other).into(), None),
-            13 => self.cut(vec![(victim, other)], None),
-            14 => self.cut(others.iter().map(|&other| (victim, other)).collect(), None),
-            15 => self.cut(others.iter().map(|&other| (other, victim)).collect(), None),
+            10..12 => self.cut(others.iter().flat_map(both_ways).collect()),
+            12 => self.cut(both_ways(&other).into()),
+            13 => self.cut(vec![(victim, other)]),
+            14 => self.cut(others.iter().map(|&other| (victim, other)).collect()),
+            15 => self.cut(others.iter().map(|&other| (other, victim)).collect()),
             16..18 => self.join(member(
                 victim,
                 100 + self.nemesis.last_id.0 as u16,
@@ -218,17 +212,19 @@ impl World {
             let status = node.engine.status().membership;
             (status.protected || self.view.shape.tolerance.losses() > 1 && status.survives > 0)
                 && status.view == self.view.id
+                // That is a loss too, which the log may not have heard of.
+                && (!node.engine.pool().logs().has_lost_a_log() || status.protected && self.can_be_protected())
         };
         let mut members = self.view.members.iter().map(|member| self.nodes.get(&member.id));
-        self.nemesis.disturbances.iter().all(|&(until, _)| until < self.now)
+        self.nemesis.disturbances.iter().all(|&until| until < self.now)
             && members.all(|node| node.is_some_and(is_protected))
     }
 
     fn crash(&mut self) {
         let Some(victim) = self.any_member() else { return };
         self.cut_some_lanes_of(victim);
-        // Output that always waits for protection would wait for ever on two nodes.
-        let restart = self.rng.random_ratio(3, 4) || self.view.shape.tolerance.always_protects_output();
+        // A guest with a second parity keeps its size, so that it can go on losing nodes.
+        let restart = self.rng.random_ratio(3, 4) || self.view.shape.tolerance.losses() > 1;
         self.stop(victim, restart);
     }
 
@@ -268,7 +264,7 @@ impl World {
     }
 
     fn pause(&mut self, id: NodeId) {
-        let until = self.disturb(Some(id));
+        let until = self.disturb();
         self.note(format!("node {id} is paused until {until:.3?}"));
         self.nodes.get_mut(&id).expect("the victim is running").paused = true;
         self.plan(until, Event::Fault(Fault::Resume(id)));
@@ -284,8 +280,8 @@ impl World {
     }
 
     /// The links heal one by one.
-    fn cut(&mut self, links: Vec<(NodeId, NodeId)>, silenced: Option<NodeId>) {
-        let until = self.disturb(silenced);
+    fn cut(&mut self, links: Vec<(NodeId, NodeId)>) {
+        let until = self.disturb();
         let names: Vec<String> = links.iter().map(|(from, to)| format!("{from}>{to}")).collect();
         self.note(format!("links {} are cut until {until:.3?}", names.join(" ")));
         for (from, to) in links {
@@ -296,9 +292,9 @@ impl World {
     }
 
     /// Starts a pause or a cut, and says when it ends.
-    fn disturb(&mut self, silenced: Option<NodeId>) -> Duration {
+    fn disturb(&mut self) -> Duration {
         let until = self.now + self.outage();
-        self.nemesis.disturbances.push((until + AFTERMATH, silenced));
+        self.nemesis.disturbances.push(until + AFTERMATH);
         until
     }
 

@@ -94,6 +94,7 @@ impl Node {
         let Some(view) = self.engine.view().filter(|view| view.id > self.claimed) else { return };
         self.claimed = view.id;
         let id = self.member.id;
+        self.engine.pool().logs().set_stuck(frames.loses_logs(view.id, id));
         if let Some(is_met) = frames.claim(view.id, id).filter(|_| view.claimants().contains(&id)) {
             self.engine.handle_claim(view.id, is_met);
         }

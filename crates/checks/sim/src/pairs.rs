@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use rand::Rng;
-use spanvm_units::{MIN_MEMBERS_FOR_TWO_LOSSES, NodeId, Tolerance};
+use spanvm_units::{MIN_MEMBERS_FOR_TWO_LOSSES, NodeId};
 
 use crate::faults::{Fault, LOOK_AGAIN, RECOVERY_GRACE};
 use crate::world::{Event, World};
@@ -54,10 +54,8 @@ impl Pair {
         Self { nodes, victims, timing: TIMINGS[number % TIMINGS.len()] }
     }
 
-    /// Two nodes that are left alone are never protected again.
-    pub fn tolerance(self) -> Tolerance {
-        let evict_after_s = (self.timing == Timing::TimedOut).then_some(OPERATOR_DELAY.as_secs() as u32 + 1);
-        Tolerance::TwoLosses { evict_after_s, unprotected_output: !self.leaves_a_majority() }
+    pub fn evict_after_s(self) -> Option<u32> {
+        (self.timing == Timing::TimedOut).then_some(OPERATOR_DELAY.as_secs() as u32 + 1)
     }
 
     fn leaves_a_majority(self) -> bool {

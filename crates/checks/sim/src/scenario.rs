@@ -11,7 +11,7 @@ use spanvm_board::Config;
 use spanvm_board::boot::Segment;
 use spanvm_engine::{BootSpec, Switches};
 use spanvm_membership::{Member, Shape, first_view};
-use spanvm_units::{GuestTime, NodeId, PAGE_BYTES, PageNumber, Tolerance, ViewId};
+use spanvm_units::{GuestTime, Medium, NodeId, PAGE_BYTES, PageNumber, Tolerance, ViewId};
 
 use crate::threads;
 
@@ -114,6 +114,10 @@ pub enum Frames {
     NoDisk,
     /// As `plenty`, but a folder may turn out full or hung when a view asks for the room that it has reported.
     FickleDisk,
+    /// As `plenty`, with any second parity on disk.
+    Logged,
+    /// As `fickle-disk`, with any second parity on a disk that now and then takes no more of it.
+    FickleLogs,
 }
 
 impl Frames {
@@ -121,24 +125,33 @@ impl Frames {
 
     pub(crate) fn of(self, node: NodeId) -> usize {
         match self {
-            Self::Plenty | Self::NoDisk | Self::FickleDisk => Self::PLENTY,
+            Self::Plenty | Self::NoDisk | Self::FickleDisk | Self::Logged | Self::FickleLogs => Self::PLENTY,
             Self::Few => [8, 24, 48, 80][node.0 as usize % 4],
         }
+    }
+
+    fn second_parity(self) -> Medium {
+        if matches!(self, Self::Logged | Self::FickleLogs) { Medium::Disk } else { Medium::Ram }
+    }
+
+    /// Whether a node's logs are lost as soon as they need their disk. That is so for one node in four, in three early views.
+    pub(crate) fn loses_logs(self, view: ViewId, node: NodeId) -> bool {
+        self == Self::FickleLogs && [1, 4, 7].contains(&view.0) && (view.0 + node.0).is_multiple_of(4)
     }
 
     pub(crate) fn spill_pages(self, node: NodeId) -> u32 {
         match self {
             Self::NoDisk => node.0 % 3 * SLAB_PAGES,
-            Self::FickleDisk => ROOMY_BUDGET_PAGES,
-            Self::Plenty | Self::Few => u32::MAX,
+            Self::FickleDisk | Self::FickleLogs => ROOMY_BUDGET_PAGES,
+            Self::Plenty | Self::Few | Self::Logged => u32::MAX,
         }
     }
 
     /// Whether a node's claim of room is met, unless it hangs. Among fickle disks, one in three is full or hung in every other view.
     pub(crate) fn claim(self, view: ViewId, node: NodeId) -> Option<bool> {
         match (self, view.0 % 2, (view.0 / 2 + node.0) % 6) {
-            (Self::FickleDisk, 0, 0) => None,
-            (Self::FickleDisk, 0, 3) => Some(false),
+            (Self::FickleDisk | Self::FickleLogs, 0, 0) => None,
+            (Self::FickleDisk | Self::FickleLogs, 0, 3) => Some(false),
             _ => Some(true),
         }
     }
@@ -187,6 +200,7 @@ impl Scenario {
             _ => 2,
         };
         let ram_pages = (fixed_pages + u32::from(vcpus) + shared_pages).max(nodes * SLAB_PAGES);
+        let two_losses = Tolerance::two_losses(setup.frames.second_parity());
         let shape = Shape {
             vcpus,
             ram_pages,
@@ -196,12 +210,11 @@ impl Scenario {
             disk_pages: 0,
             allows_hub: true,
             tolerance: match faults {
-                Faults::SecondParity => Tolerance::TwoLosses {
-                    evict_after_s: seed.is_multiple_of(2).then_some(3),
-                    unprotected_output: false,
-                },
-                Faults::Pairs => Pair::of(seed).tolerance(),
-                _ => Tolerance::OneLoss,
+                Faults::SecondParity => {
+                    Tolerance { evict_after_s: seed.is_multiple_of(2).then_some(3), ..two_losses }
+                }
+                Faults::Pairs => Tolerance { evict_after_s: Pair::of(seed).evict_after_s(), ..two_losses },
+                _ => Tolerance::ONE_LOSS,
             },
         };
 

@@ -10,7 +10,7 @@ use rustc_hash::FxBuildHasher;
 use spanvm_engine::{Counters, Engine, Switches, Worked};
 use spanvm_membership::{Departure, View};
 use spanvm_profile::Count;
-use spanvm_units::NodeId;
+use spanvm_units::{Epoch, MIN_PROTECTED_MEMBERS, NodeId};
 
 use crate::client::Client;
 use crate::faults::{Fault, Nemesis};
@@ -25,9 +25,6 @@ use crate::{Coverage, Report, Violation, ensure};
 const PATIENCE: Duration = Duration::from_secs(240);
 /// How long a guest that cannot go on is watched for doing so.
 const STALL_WATCH: Duration = Duration::from_secs(15);
-const FAST_LINK: Duration = Duration::from_millis(1);
-/// A failover that follows wider trouble may wait this long, and then has no time left to hold output.
-const HEALING_GRACE: Duration = Duration::from_millis(3400);
 
 pub(crate) enum Event {
     Turn(NodeId),
@@ -51,6 +48,8 @@ pub(crate) struct World {
     /// The newest view that any node has entered.
     pub view: View,
     pub entered_at: Duration,
+    /// The last epoch that a view of two members has committed.
+    last_commit_of_two: Option<Epoch>,
     ledger: Ledger,
     /// Made for the first chunk.
     replayer: Option<Replayer>,
@@ -81,6 +80,7 @@ impl World {
             held,
             view,
             entered_at: now,
+            last_commit_of_two: None,
             ledger,
             replayer: None,
             client,
@@ -145,8 +145,9 @@ impl World {
             self.coverage.working_set_pages += counts.get(Count::WorkingSetPages);
         }
         let history = self.nodes.values().take(1).flat_map(|node| node.engine.membership().history);
-        self.coverage.failed_claims +=
-            history.filter(|news| news.contains("parity is not made")).count() as u64;
+        let count = |words| history.clone().filter(|news| news.contains(words)).count() as u64;
+        self.coverage.failed_claims += count("parity is not made");
+        self.coverage.lost_logs += count("second parity is given up");
         let Self { seed, fingerprint, timeline, coverage, .. } = self;
         Report { seed, violation, fingerprint, timeline, coverage }
     }
@@ -271,24 +272,15 @@ impl World {
         Ok(())
     }
 
-    /// Where a repair is quick and nothing else is wrong, a failover's view releases nothing until it is protected.
+    /// Nothing is released unless it is protected, or the last commit had only two members.
     fn judge_new_output(&mut self, id: NodeId) -> Result<(), Violation> {
-        let (engine, view) = (&self.nodes[&id].engine, &self.view);
-        let was_calm = self.nemesis.was_calm_since(self.entered_at.saturating_sub(HEALING_GRACE), view);
-        let has_room = view
-            .claimants()
-            .iter()
-            .all(|&node| self.scenario.setup.frames.claim(view.id, node) == Some(true));
-        let is_quick = self.scenario.latency <= FAST_LINK && was_calm && has_room;
-        let is_failovers = || {
-            let status = engine.status();
-            status.membership.view == view.id && status.rollback.is_some_and(|it| it.view == view.id)
-        };
-        if view.shape.tolerance.always_protects_output()
-            || is_quick && self.can_be_protected() && view.shape.tolerance.losses() == 1 && is_failovers()
-        {
+        let engine = &self.nodes[&id].engine;
+        let is_a_pair = self.view.members.len() < MIN_PROTECTED_MEMBERS
+            || Some(engine.membership().epoch) <= self.last_commit_of_two;
+        if self.view.shape.protect && !is_a_pair {
             ensure!(engine.is_protected(), "node {id} released output that one more loss would take back");
-            self.coverage.outputs_after_repair += 1;
+            self.coverage.outputs_after_repair +=
+                u64::from(engine.status().rollback.is_some_and(|it| it.view == self.view.id));
         }
         Ok(())
     }
@@ -315,6 +307,9 @@ impl World {
         let members: Vec<u32> = view.members.iter().map(|member| member.id.0).collect();
         self.note(format!("view {} of {members:?} starts from epoch {commit}", view.id));
         self.ledger.enter(view.id, commit);
+        if self.view.members.len() < MIN_PROTECTED_MEMBERS {
+            self.last_commit_of_two = Some(commit);
+        }
         ensure!(
             self.now >= self.nemesis.no_view_before,
             "view {} goes on without two nodes that may be alive",

@@ -15,20 +15,20 @@ fn run_all(seeds: Range<u64>, faults: Faults, frames: Frames) -> Coverage {
     coverage
 }
 
-fn lose_every_pair(seeds: Range<u64>) {
-    let coverage = run_all(seeds, Faults::Pairs, Frames::Plenty);
+fn lose_every_pair(seeds: Range<u64>, frames: Frames) {
+    let coverage = run_all(seeds, Faults::Pairs, frames);
     assert_eq!(coverage.lost_pairs, PAIR_SEEDS, "a guest finished before its second loss");
     assert!(coverage.double_rebuilds > 30 && coverage.resumed_rebuilds > 10);
 }
 
 #[test]
 fn every_pair_of_nodes_is_lost_together_and_the_younger_first() {
-    lose_every_pair(0..PAIR_SEEDS);
+    lose_every_pair(0..PAIR_SEEDS, Frames::Plenty);
 }
 
 #[test]
 fn every_pair_of_nodes_is_lost_together_and_the_older_first() {
-    lose_every_pair(PAIR_SEEDS..2 * PAIR_SEEDS);
+    lose_every_pair(PAIR_SEEDS..2 * PAIR_SEEDS, Frames::Plenty);
 }
 
 #[test]
@@ -41,6 +41,17 @@ fn output_stays_protected_through_crashes_in_repairs_and_all_other_faults() {
 fn output_waits_again_when_new_parity_is_given_up() {
     let coverage = run_all(0..220, Faults::SecondParity, Frames::FickleDisk);
     assert!(coverage.frozen_for_good == 0 && coverage.failed_claims > 0);
+}
+
+#[test]
+fn every_pair_of_nodes_is_lost_with_the_second_parity_on_disk() {
+    lose_every_pair(2 * PAIR_SEEDS..3 * PAIR_SEEDS, Frames::Logged);
+}
+
+#[test]
+fn parity_that_a_disk_has_lost_is_never_relied_on() {
+    let coverage = run_all(0..200, Faults::SecondParity, Frames::FickleLogs);
+    assert!(coverage.frozen_for_good == 0 && coverage.lost_logs > 20 && coverage.failed_claims > 0);
 }
 
 /// A release build has no planted bugs.

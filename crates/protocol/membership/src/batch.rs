@@ -26,8 +26,23 @@ pub(crate) struct Batch {
 impl Batch {
     /// The largest batch that fits, on the way from a whole view to one in which the `staying` members have `homes`.
     pub fn towards(view: &View, staying: &[Member], homes: &[NodeId], next_stripe: StripeId) -> Self {
+        let batch = Self::with_at_most(view.shape.tolerance.losses(), view, staying, homes, next_stripe);
+        // A second parity that does not fit must not keep a node from being drained, or the guest from having one parity.
+        let is_stuck = view.shape.tolerance.losses() > 1 && batch.is_partial && batch.added.is_empty();
+        let is_served = staying.len() == view.members.len() && view.is_striped() && view.has_second_parity();
+        if is_stuck && !is_served { Self::with_at_most(1, view, staying, homes, next_stripe) } else { batch }
+    }
+
+    fn with_at_most(
+        parities: usize,
+        view: &View,
+        staying: &[Member],
+        homes: &[NodeId],
+        next_stripe: StripeId,
+    ) -> Self {
         let fits = |batch: &Self| has_room_for(view, &batch.added);
-        let all = |may_restripe| Self::new(view, staying, homes.to_vec(), next_stripe, may_restripe);
+        let all =
+            |may_restripe| Self::new(view, staying, homes.to_vec(), next_stripe, parities, may_restripe);
         if let Some(batch) = [true, false].into_iter().map(all).find(fits) {
             return batch;
         }
@@ -43,9 +58,10 @@ impl Batch {
         let spare_before = least_spare(view, &view.homes, &view.stripes);
         let helps =
             |batch: &Self| is_needed || least_spare(view, &batch.homes, &batch.stripes) >= spare_before;
-        let covered = steps.clone().map(|next| Self::new(view, &view.members, next, next_stripe, false));
+        let covered =
+            steps.clone().map(|next| Self::new(view, &view.members, next, next_stripe, parities, false));
         // Parity that leaves a slab out protects nothing, so it may make way for a layout in which all of it fits.
-        let may_strip = !view.covers_all(&view.stripes) && fits_afresh(view, staying, homes);
+        let may_strip = !view.covers_all(&view.stripes) && fits_afresh(view, staying, homes, parities);
         let bare = steps.filter(|_| may_strip).map(|next| Self::of(view, next, Vec::new(), next_stripe));
         let batch = covered.filter(helps).chain(bare).find(fits);
         let nothing = || Self::of(view, view.homes.clone(), view.stripes.clone(), next_stripe);
@@ -58,9 +74,10 @@ impl Batch {
         holders: &[Member],
         homes: Vec<NodeId>,
         mut next_stripe: StripeId,
+        parities: usize,
         may_restripe: bool,
     ) -> Self {
-        let striper = Striper::new(view.shape, holders, &view.homes, &homes);
+        let striper = Striper::new(view.shape, holders, &view.homes, &homes).with_at_most(parities);
         let mut stripes = patch(view, &striper, &homes, &mut next_stripe);
         if may_restripe {
             stripes = restripe(view, &striper, holders, &homes, stripes, &mut next_stripe);
@@ -124,12 +141,16 @@ fn restripe(
 }
 
 /// Whether the members would have room for their `homes` and for new stripes, if they held nothing else.
-fn fits_afresh(view: &View, members: &[Member], homes: &[NodeId]) -> bool {
-    let stripes =
-        Striper::new(view.shape, members, homes, homes).cover(all_slabs(view), &[], &mut StripeId(0));
+fn fits_afresh(view: &View, members: &[Member], homes: &[NodeId], parities: usize) -> bool {
+    let stripes = Striper::new(view.shape, members, homes, homes).with_at_most(parities).cover(
+        all_slabs(view),
+        &[],
+        &mut StripeId(0),
+    );
     let loads = Load::of_all(view.shape, homes, &stripes);
-    let pages = |member: &Member| loads.get(&member.id).map_or(0, Load::pages);
-    members.iter().all(|member| pages(member) <= Room::most_load_pages(view.shape, member))
+    members
+        .iter()
+        .all(|member| loads.get(&member.id).is_none_or(|&load| Room::fits(view.shape, member, load)))
 }
 
 fn least_spare(view: &View, homes: &[NodeId], stripes: &[Stripe]) -> i64 {

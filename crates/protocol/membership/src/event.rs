@@ -20,7 +20,7 @@ pub struct Staged {
 pub enum Event {
     /// The next epoch of the current view is committed, for good.
     Committed(Epoch),
-    /// Follows the first whole commit of a view: its degraded stripes are no longer needed.
+    /// Follows the first whole commit of a view whose stripes cover every slab: its degraded stripes are no longer needed.
     Repaired,
     /// Undo to the last commit, and go on in this view. It ends a `Quiesce`, but not a `Freeze`.
     /// The founders get none for the first view.
@@ -29,6 +29,8 @@ pub enum Event {
     Seed,
     /// One of them has not: the new stripes are given up, and the view is whole without them.
     DropUnseeded,
+    /// A replica or some parity has come or gone within the view, so the [`Gate`] may have moved.
+    ProtectionChanged,
     /// A planned view is coming: stop the guest's work, and stage an epoch as `quiesced`.
     Quiesce,
     /// Follows that if the devices are beside a bad disk. The guest's writes wait for the view, so nothing should put it off.
@@ -45,6 +47,19 @@ pub enum Event {
     Disconnect(NodeId),
     /// Put a full-size packet ahead of the next message to a node, so that a path which loses those falls silent.
     Probe(NodeId),
+}
+
+/// Whether committed output may leave. It may while its state would survive one more loss.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Gate {
+    /// It may.
+    Open,
+    /// Not before the view's first commit.
+    AwaitsCommit,
+    /// Not before the view's repair has ended.
+    AwaitsRepair,
+    /// Not before there is more room, or another replica.
+    Closed,
 }
 
 /// Why a node has stopped its vCPUs.

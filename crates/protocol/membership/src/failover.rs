@@ -5,7 +5,7 @@
 //! made only if all of it fits, since a part would protect nothing. A parity that a degraded stripe can spare protects
 //! the guest until then, unless the new parity needs its room.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use spanvm_units::{Inheritance, Member, NodeId, SlabId, Stripe, View};
 
@@ -40,18 +40,22 @@ impl Planner {
         // So does a hub that held parity, and has just inherited one.
         let hub = hub.filter(|hub| !view.homes.contains(hub));
         let storage_nodes = hub::storage_nodes_after_loss(view.shape, members, hub);
-        let striper = Striper::new(view.shape, &storage_nodes, &view.homes, &view.homes);
-        let fresh: Vec<Stripe> = striper.cover(uncovered, &view.stripes, &mut self.next_stripe);
-        if !has_room_for(view, &fresh) {
-            view.degraded.clear();
-        }
-        if has_room_for(view, &fresh) {
-            view.stripes.extend(fresh);
+        let mut cover = |parities| {
+            let striper = Striper::new(view.shape, &storage_nodes, &view.homes, &view.homes);
+            striper.with_at_most(parities).cover(uncovered.clone(), &view.stripes, &mut self.next_stripe)
+        };
+        let choices = Vec::from_iter((1..=view.shape.tolerance.losses()).rev().map(&mut cover));
+        let without_degraded = View { degraded: Vec::new(), ..view.clone() };
+        if let Some(fresh) = choices.iter().find(|fresh| has_room_for(view, fresh)) {
+            view.stripes.extend_from_slice(fresh);
+        } else if let Some(fresh) = choices.iter().find(|fresh| has_room_for(&without_degraded, fresh)) {
+            *view = without_degraded;
+            view.stripes.extend_from_slice(fresh);
         }
     }
 }
 
-/// Takes apart the stripes that have lost a part or were never filled, and returns their slabs. Each lost slab takes the
+/// Takes apart the stripes that have lost a part or were never filled, and returns the slabs that are in no other. Each lost slab takes the
 /// first parity that its stripe has left.
 fn degrade_stripes(view: &mut View, lost: &[NodeId]) -> Vec<SlabId> {
     let View { stripes, homes, degraded, inheritances, .. } = view;
@@ -72,7 +76,9 @@ fn degrade_stripes(view: &mut View, lost: &[NodeId]) -> Vec<SlabId> {
         }
     }
     assert!(!homes.iter().any(|home| lost.contains(home)), "a lost slab has no parity");
-    broken.into_iter().flat_map(|stripe| stripe.slabs).collect()
+    let striped = BTreeSet::from_iter(stripes.iter().chain(&broken).flat_map(|stripe| &stripe.slabs));
+    let bare = (0..homes.len() as u32).map(SlabId).filter(|slab| !striped.contains(slab));
+    broken.iter().flat_map(|stripe| &stripe.slabs).copied().chain(bare).collect()
 }
 
 /// Gives each of the lost members' vCPUs to the node that runs the fewest.

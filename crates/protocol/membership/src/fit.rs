@@ -58,9 +58,12 @@ pub(crate) fn check_fit(
 pub(crate) fn has_room_for(view: &View, added: &[Stripe]) -> bool {
     let (held, more) = (view.loads(), Load::of_all(view.shape, &[], added));
     view.members.iter().all(|member| {
-        let held_pages = held.get(&member.id).map_or(0, Load::pages);
-        let most_pages = Room::most_load_pages(view.shape, member);
-        more.get(&member.id).is_none_or(|more| held_pages + more.pages() <= most_pages)
+        let held = held.get(&member.id).copied().unwrap_or_default();
+        more.get(&member.id).is_none_or(|more| {
+            let (parity_pages, log_pages) =
+                (held.parity_pages + more.parity_pages, held.log_pages + more.log_pages);
+            Room::fits(view.shape, member, Load { parity_pages, log_pages, ..held })
+        })
     })
 }
 

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use spanvm_units::{MIN_PROTECTED_MEMBERS, NodeId, Room, Stripe, View};
 
 use crate::planner::Planner;
+use crate::stripes::leaves_ample_room;
 
 /// Nodes differ by a slab or two at most, and the first are the fullest.
 const MOST_VICTIMS_TRIED: usize = 16;
@@ -26,6 +27,12 @@ pub struct Layout {
     pub parities: usize,
     /// How many members it can lose at once, when its parity is whole.
     pub survives: usize,
+    /// Whether every member keeps half of its budget for copies and undo.
+    pub has_ample_room: bool,
+    /// The most that one member's logs of parity take of its disk.
+    pub log_pages: u64,
+    /// The same for its logs and its file together.
+    pub disk_pages: u64,
     /// The fullest member's memory.
     pub room: Room,
 }
@@ -37,7 +44,7 @@ pub struct Aftermath {
     pub layout: Layout,
     /// The most that one of them sends or receives until the lost slabs are rebuilt and all parity is made anew.
     pub traffic_pages: u64,
-    /// The largest file on any node until a new node has taken the lost one's place. Slabs move then, and the old
+    /// The most that any node keeps on disk until a new node has taken the lost one's place. Slabs move then, and the old
     /// parity and the new exist together.
     pub most_file_pages: u64,
 }
@@ -47,7 +54,13 @@ pub fn layout_of(view: &View) -> Layout {
     let fullness = |room: &Room| (room.file_pages, room.ram_pages());
     let vcpus = view.members.iter().map(|member| view.vcpus_on(member.id).count());
     let parities = view.stripes.iter().map(|stripe| stripe.holders().count()).min().unwrap_or(0);
+    let loads = view.loads();
     Layout {
+        has_ample_room: (view.members.iter()).all(|member| {
+            loads.get(&member.id).is_none_or(|&load| leaves_ample_room(view.shape, member, load))
+        }),
+        log_pages: loads.values().map(|load| load.log_pages).max().unwrap_or(0),
+        disk_pages: view.rooms().map(|(_, room)| room.most_disk_pages()).max().unwrap_or(0),
         parities,
         survives: parities.min((view.members.len() - 1) / 2),
         nodes: view.members.len(),
@@ -73,9 +86,9 @@ fn aftermath_of_losing(view: &View, lost: NodeId) -> Aftermath {
     let mut replacements: Vec<_> = rest.members.extract_if(.., |member| member.id == lost).collect();
     let mut after = planner.fail_over(rest, &[lost], &[]);
     let (layout, traffic_pages) = (layout_of(&after), busiest_link_pages(&after));
-    let mut most_file_pages = layout.room.most_file_pages();
+    let mut most_file_pages = layout.disk_pages;
     while let Some(next) = planner.plan(after.successor(true), &std::mem::take(&mut replacements)) {
-        most_file_pages = most_file_pages.max(layout_of(&next).room.most_file_pages());
+        most_file_pages = most_file_pages.max(layout_of(&next).disk_pages);
         after = next;
     }
     Aftermath { layout, traffic_pages, most_file_pages }

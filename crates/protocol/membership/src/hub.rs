@@ -9,7 +9,9 @@
 
 use std::collections::BTreeSet;
 
-use spanvm_units::{MAX_STRIPE_WIDTH, MIN_PROTECTED_MEMBERS, Member, NodeId, Shape, View};
+use spanvm_units::{
+    MAX_STRIPE_WIDTH, MIN_MEMBERS_FOR_TWO_LOSSES, MIN_PROTECTED_MEMBERS, Member, NodeId, Shape, View,
+};
 
 /// The hub, if there is one. A node that has just joined has no slabs either, but is younger.
 pub fn hub_of(view: &View) -> Option<NodeId> {
@@ -55,10 +57,12 @@ fn is_worth_keeping(shape: Shape, members: &[Member]) -> bool {
     }
 }
 
-/// A hub must not cost the guest its second parity, which is made only beside a full eighth of working room.
+/// A hub must not cost the guest its second parity, which needs a full eighth of working room unless it is on the disks of five members.
 fn least_spare_pages(shape: Shape, members: &[Member]) -> i64 {
     let working_pages = least_budget_pages(members) / 8 + 2 * i64::from(shape.slab_pages);
-    i64::from(shape.reserve_pages()) + if shape.tolerance.losses() > 1 { working_pages } else { 0 }
+    let may_spill = shape.tolerance.logs_parity() && members.len() > MIN_MEMBERS_FOR_TWO_LOSSES;
+    i64::from(shape.reserve_pages())
+        + if shape.tolerance.losses() > 1 && !may_spill { working_pages } else { 0 }
 }
 
 /// The least that a member has to spare, if so many of them keep the slabs and parity.
@@ -66,7 +70,8 @@ fn spare_pages(shape: Shape, members: &[Member], storage_nodes: usize) -> i64 {
     let share = i64::from(shape.ram_pages) / storage_nodes as i64;
     let parities = shape.tolerance.losses();
     let width = MAX_STRIPE_WIDTH.min(storage_nodes - parities) as i64;
-    let parity = if shape.protect { share * parities as i64 / width } else { 0 };
+    let in_ram = parities - usize::from(shape.tolerance.logs_parity());
+    let parity = if shape.protect { share * in_ram as i64 / width } else { 0 };
     least_budget_pages(members) - share - parity - 2 * i64::from(shape.slab_pages)
 }
 

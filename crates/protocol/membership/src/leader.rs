@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use spanvm_units::{Epoch, NodeId, Tolerance, ViewId};
+use spanvm_units::{Epoch, NodeId, ViewId};
 
 use crate::detector::Detector;
 use crate::ledger::{Command, Ledger};
@@ -138,12 +138,9 @@ impl Leader {
 }
 
 fn suspects(ledger: &Ledger, detector: &Detector) -> Option<Suspects> {
-    let has_timed_out = |node| match ledger.view.shape.tolerance {
-        Tolerance::TwoLosses { evict_after_s: Some(seconds), .. } => {
-            detector.unheard_for(node).as_secs() >= seconds.into()
-        }
-        _ => false,
-    };
+    let patience_s = ledger.view.shape.tolerance.evict_after_s;
+    let has_timed_out =
+        |node| patience_s.is_some_and(|seconds| detector.unheard_for(node).as_secs() >= seconds.into());
     let is_gone = |&node: &NodeId| ledger.admission.gone.contains(&node) || has_timed_out(node);
     let pair = detector.silent_pair().filter(|pair| pair.iter().all(is_gone)).map(Suspects::Two);
     detector.suspect().map(|node| Suspects::One([node])).or(pair)

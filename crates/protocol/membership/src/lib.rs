@@ -33,7 +33,7 @@ mod stripes;
 mod suspension;
 
 pub use detector::SILENCE;
-pub use event::{Departure, Event, FreezeReason, Staged};
+pub use event::{Departure, Event, FreezeReason, Gate, Staged};
 pub use fit::DoesNotFit;
 pub use forecast::{Aftermath, Layout, aftermath_of, layout_of};
 pub use gaps::{Gaps, KEEPALIVE, keepalive_peers};

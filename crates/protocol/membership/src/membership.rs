@@ -11,7 +11,7 @@ use spanvm_units::{DiskNews, Epoch, Member, NodeId, View, ViewId};
 use crate::claim::Claim;
 use crate::connections::Connections;
 use crate::detector::{Detector, HEARTBEAT};
-use crate::event::{Departure, Event, FreezeReason, Staged};
+use crate::event::{Departure, Event, FreezeReason, Gate, Staged};
 use crate::leader::Leader;
 use crate::ledger::{Change, Command, DrainRefused, Ledger};
 use crate::log::Log;
@@ -234,9 +234,20 @@ impl Membership {
         self.ledger().is_some_and(Ledger::is_protected)
     }
 
-    /// Whether it stays unprotected until there is more room.
-    pub fn lacks_room(&self) -> bool {
-        self.ledger().is_some_and(Ledger::lacks_room)
+    /// Whether committed output may leave. That changes only with an event.
+    pub fn gate(&self) -> Gate {
+        self.ledger().map_or(Gate::Open, Ledger::gate)
+    }
+
+    /// Tells the log once that this node has lost some of the parity on its disk. Repeat it for as long as it says
+    /// that the log still counts on that parity, and report no epoch meanwhile.
+    pub fn report_lost_parity(&mut self) -> bool {
+        let view = self.ledger().filter(|it| it.relies_on_second_parity_of(self.me.id)).map(|it| it.view.id);
+        if let Some(view) = view.filter(|_| self.departure.is_none()) {
+            self.ask_leader(Body::SecondParityLost(view));
+            self.settle(false);
+        }
+        view.is_some()
     }
 
     /// Says how many pages this node's spill file could grow to, which later views go by.
@@ -299,6 +310,7 @@ impl Membership {
             Body::Suspension(view, step) => self.propose(Command::Suspension(view, step)),
             Body::Disk(view, node, news) => self.propose(Command::Disk { view, node, news }),
             Body::Claim(view, is_met) => self.propose(Command::Claim { view, node: from, is_met }),
+            Body::SecondParityLost(view) => self.propose(Command::SecondParityLost { view, node: from }),
             Body::Dropped(departure) => self.leave(departure),
             Body::Farewell => {}
         }
@@ -422,15 +434,21 @@ impl Membership {
                 }
             }
             Change::Entered(view) => self.enter(view),
-            Change::Repaired | Change::ClaimsMet | Change::ClaimFailed if self.view.is_none() => {}
+            Change::Repaired
+            | Change::ClaimsMet
+            | Change::ClaimFailed
+            | Change::ParityGivenUp
+            | Change::DiskNoted
+                if self.view.is_none() => {}
             Change::Repaired => self.out.emit(Event::Repaired),
+            Change::ParityGivenUp | Change::DiskNoted => self.out.emit(Event::ProtectionChanged),
             Change::ClaimsMet => self.out.emit(Event::Seed),
             Change::ClaimFailed => self.out.emit(Event::DropUnseeded),
             Change::Applied(member) if member.id != self.me.id => {
                 self.connections.connect(member, &mut self.out)
             }
             Change::Excused | Change::GoneNoted => {}
-            Change::Applied(_) | Change::RoomNoted | Change::DiskNoted | Change::SuspensionAdvanced => {}
+            Change::Applied(_) | Change::RoomNoted | Change::SuspensionAdvanced => {}
             Change::Departed(node, departure) if node == self.me.id => self.leave(departure),
             Change::Departed(node, departure) => self.connections.dismiss(node, departure, &mut self.out),
             Change::DrainAnswered(node) => _ = self.drain.take_if(|asked| *asked == node),

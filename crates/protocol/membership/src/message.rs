@@ -44,6 +44,8 @@ pub(crate) enum Body {
     Disk(ViewId, NodeId, DiskNews),
     /// To the leader, until the log shows it: whether the sender holds the room that a view counts on.
     Claim(ViewId, bool),
+    /// To the leader: the sender has lost some of the parity on its disk.
+    SecondParityLost(ViewId),
     /// To the leader, from a member that cannot be drained, until the log shows that it may just go.
     Excuse,
     /// To the leader: a silent member is known to be gone. Whoever knows that repeats it.

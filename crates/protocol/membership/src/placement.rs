@@ -45,7 +45,9 @@ pub fn first_view(shape: Shape, members: Vec<Member>) -> Result<View, DoesNotFit
     let mut stripes = Vec::new();
     if protect {
         let slabs = (0..shape.slabs()).map(SlabId);
-        stripes = Striper::new(shape, &members, &homes, &homes).cover(slabs, &[], &mut StripeId(0));
+        // The folders' room is for the caller to judge, which knows what else they must hold.
+        let unbounded = Vec::from_iter(members.iter().map(|&it| Member { spill_pages: u32::MAX, ..it }));
+        stripes = Striper::new(shape, &unbounded, &homes, &homes).cover(slabs, &[], &mut StripeId(0));
         stripes.iter_mut().for_each(|stripe| stripe.seeded = true);
     }
     check_fit(shape, &members, &homes, &stripes)?;

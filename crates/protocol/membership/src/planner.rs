@@ -74,7 +74,10 @@ impl Planner {
         if staying.len() < MIN_PROTECTED_MEMBERS {
             return None;
         }
-        let prepared = self.prepare(&view, &staying);
+        // Degraded stripes protect the guest while others are filled, unless those need their room.
+        let prepared = self.prepare(&view, &staying).or_else(|| {
+            (!std::mem::take(&mut view.degraded).is_empty()).then(|| self.prepare(&view, &staying))?
+        });
         if prepared.is_some() {
             return prepared;
         }
@@ -89,7 +92,7 @@ impl Planner {
         let mut trial = Self { leaving: Some(node), moving: None, ..self.clone() };
         let staying = trial.staying(view);
         let (homes, _) = trial.targets(view, &staying);
-        let striper = Striper::new(view.shape, &staying, &homes, &homes);
+        let striper = Striper::new(view.shape, &staying, &homes, &homes).with_at_most(1);
         let stripes = striper.cover(all_slabs(view), &[], &mut trial.next_stripe);
         check_fit(view.shape, &staying, &homes, &stripes)
     }
@@ -130,7 +133,9 @@ impl Planner {
         let first_new_stripe = self.next_stripe;
         let Batch { homes, stripes, added, next_stripe, is_partial } =
             Batch::towards(view, staying, &homes, first_new_stripe);
-        (self.next_stripe, self.is_cramped) = (next_stripe, is_partial);
+        let lacks_parity =
+            stripes.iter().any(|stripe| stripe.holders().count() < view.shape.tolerance.losses());
+        (self.next_stripe, self.is_cramped) = (next_stripe, is_partial || lacks_parity);
 
         let mut next = View { backups: self.backups(&nodes), ..view.clone() };
         next.stripes.extend(added);
@@ -165,6 +170,7 @@ impl Move {
         View {
             inheritances: mirrors.map(|from| Inheritance { slab: from.slabs[0], from }).collect(),
             stripes: kept,
+            degraded: Vec::new(),
             homes: self.homes,
             hosts: self.hosts,
             ..view

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use spanvm_units::{Epoch, MIN_COPIES, MIN_PROTECTED_MEMBERS, NodeId, Replica, Ruling, ViewId};
 
-use crate::event::{Departure, FreezeReason};
+use crate::event::{Departure, FreezeReason, Gate};
 use crate::ledger::{Ledger, Snapshots};
 use crate::log::Log;
 use crate::membership::Membership;
@@ -165,8 +165,8 @@ impl Membership {
 
     fn describe_output(&self, state: State) -> Option<String> {
         let ledger = self.ledger().filter(|_| state == State::Running)?;
-        let waits = ledger.view.shape.tolerance.always_protects_output() && !ledger.is_protected();
-        waits.then(|| "Output waits, since one more loss would take the state behind it.".into())
+        (ledger.gate() != Gate::Open)
+            .then(|| "Output waits, since one more loss would take the state behind it.".into())
     }
 
     /// A sentence for each of the first few.
@@ -223,6 +223,9 @@ impl Membership {
                 let disks = describe_disks(ledger).map(|disks| format!(" {disks}")).unwrap_or_default();
                 Some(format!("The guest is not protected, since only two nodes are left. Add a node.{disks}"))
             }
+            (_, _, Some(ledger)) if ledger.lacks_room() && ledger.is_memory_protected() => Some(
+                "The guest runs on its last parity, since its nodes have no room for new parity. Add a node, or free some disk on each.".into(),
+            ),
             (_, _, Some(ledger)) if ledger.lacks_room() => Some(
                 "The guest is not protected, since its nodes have no room for its parity, in memory or in their \
                  folders. Add a node, or free some disk on each."

@@ -7,7 +7,10 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
-use spanvm_units::{Load, MAX_STRIPE_WIDTH, Member, NodeId, Room, Shape, SlabId, Stripe, StripeId};
+use spanvm_units::{
+    Code, Load, MAX_STRIPE_WIDTH, MIN_MEMBERS_FOR_TWO_LOSSES, MIN_PROTECTED_MEMBERS, Member, NodeId, Room,
+    Shape, SlabId, Stripe, StripeId,
+};
 
 use crate::hub;
 
@@ -19,6 +22,7 @@ pub(crate) struct Striper<'a> {
     homes: &'a [NodeId],
     /// Where the slabs are going: the same as `homes` if nowhere.
     targets: &'a [NodeId],
+    most_parities: usize,
 }
 
 /// A member, while stripes are being made.
@@ -34,7 +38,17 @@ struct Column {
 impl<'a> Striper<'a> {
     pub fn new(shape: Shape, members: &[Member], homes: &'a [NodeId], targets: &'a [NodeId]) -> Self {
         let homeless = members.iter().map(|member| member.id).filter(|node| !targets.contains(node));
-        Self { shape, members: hub::storage_nodes(shape, members, homeless), homes, targets }
+        Self {
+            shape,
+            members: hub::storage_nodes(shape, members, homeless),
+            homes,
+            targets,
+            most_parities: shape.tolerance.losses(),
+        }
+    }
+
+    pub fn with_at_most(self, parities: usize) -> Self {
+        Self { most_parities: self.most_parities.min(parities), ..self }
     }
 
     pub fn may_hold_parity(&self, node: NodeId) -> bool {
@@ -54,12 +68,18 @@ impl<'a> Striper<'a> {
         let mut stripes = Vec::new();
         while columns.iter().any(|column| !column.uncovered.is_empty()) {
             let (slabs, mut taken) = self.take_slabs(&mut columns, width, parities);
-            let holder = self.take_holder(&mut columns, &taken, slabs[0]);
+            let holder = self.take_holder(&mut columns, &taken, Code::Xor, slabs[0]);
             taken.push(holder);
             let has_second = parities == 2 && self.members.iter().any(|member| !taken.contains(&member.id));
-            let second_holder = has_second.then(|| self.take_holder(&mut columns, &taken, slabs[0]));
+            let second_holder =
+                has_second.then(|| self.take_holder(&mut columns, &taken, Code::Weighted, slabs[0]));
             stripes.push(Stripe { id: *next_id, slabs, holder, second_holder, seeded: false });
             *next_id = next_id.next();
+        }
+        if self.shape.tolerance.logs_parity() {
+            let loads =
+                columns.iter().map(|column| (column.member.id, -column.load.spare_on(&column.member)));
+            even_out_frames(&mut stripes, loads.collect(), self.shape.slab_pages.into());
         }
         stripes
     }
@@ -79,15 +99,24 @@ impl<'a> Striper<'a> {
         self.members.iter().map(column).collect()
     }
 
-    /// How many parities new stripes get: two if the guest asks for them, and every member's share of them stays in RAM.
+    /// How many parities new stripes get: two if the guest has two, and every member has room for its share of them.
+    ///
+    /// One on disk makes stripes narrower, and so the other larger. Among three or four members that is by much, so there it is
+    /// not made if it would have a guest spill that began in RAM.
     pub fn parities(&self) -> usize {
-        let stays_in_ram = |member: &Member, load| {
-            Room::of(self.shape, &Member { spill_pages: u32::MAX, ..*member }, load, true).file_pages == 0
-                && load.spare_on(member) >= self.shape.reserve_pages().into()
+        let (shape, members) = (self.shape, self.members.len());
+        let may_spill = shape.tolerance.logs_parity()
+            && (members >= MIN_MEMBERS_FOR_TWO_LOSSES
+                || members > MIN_PROTECTED_MEMBERS && shape.disk_pages > 0);
+        let has_room = |member: &Member, load: Load| {
+            let stays_in_ram =
+                Room::of(shape, &Member { spill_pages: u32::MAX, ..*member }, load, true).file_pages == 0
+                    && load.spare_on(member) >= shape.reserve_pages().into();
+            (may_spill || stays_in_ram) && Room::fits(shape, member, load)
         };
-        let has_two = self.shape.tolerance.losses() == 2
-            && self.members.len() > 2
-            && self.holds_for_even_shares(&self.columns([], &[]), self.widest(2), 2, stays_in_ram);
+        let has_two = self.most_parities == 2
+            && members >= MIN_PROTECTED_MEMBERS
+            && self.holds_for_even_shares(&self.columns([], &[]), self.widest(2), 2, has_room);
         1 + usize::from(has_two)
     }
 
@@ -112,9 +141,12 @@ impl<'a> Striper<'a> {
         rule: impl Fn(&Member, Load) -> bool,
     ) -> bool {
         let share_pages = u64::from(self.shape.ram_pages).div_ceil(columns.len() as u64);
-        let parity_pages =
-            (share_pages.div_ceil(width as u64) + u64::from(self.shape.slab_pages)) * parities as u64;
-        columns.iter().all(|column| rule(&column.member, Load { parity_pages, ..column.load }))
+        let pages = share_pages.div_ceil(width as u64) + u64::from(self.shape.slab_pages);
+        let mut share = Load::default();
+        Code::ALL[..parities].iter().for_each(|&code| share.add_parity(self.shape, code, pages));
+        columns
+            .iter()
+            .all(|column| rule(&column.member, Load { home_pages: column.load.home_pages, ..share }))
     }
 
     /// Takes a slab from each of the fullest columns, so that all run out together. Also returns their homes.
@@ -146,24 +178,47 @@ impl<'a> Striper<'a> {
 
     /// Picks the least loaded member that has room. Among equals it picks the one that shares the fewest stripes with the
     /// `taken` nodes, so that all members share a repair evenly. A short slab counts as a whole one, or its home would win every tie.
-    fn take_holder(&self, columns: &mut [Column], taken: &[NodeId], salt: SlabId) -> NodeId {
+    fn take_holder(&self, columns: &mut [Column], taken: &[NodeId], code: Code, salt: SlabId) -> NodeId {
         let needed_pages = i64::from(self.shape.slab_pages + self.shape.reserve_pages());
+        let with_parity = |mut load: Load| {
+            load.add_parity(self.shape, code, self.shape.slab_pages.into());
+            load
+        };
         let partners =
             Vec::from_iter((0..columns.len()).filter(|&at| taken.contains(&columns[at].member.id)));
         let free = columns.iter_mut().enumerate().filter(|(_, column)| !taken.contains(&column.member.id));
         let (_, column) = free
             .min_by_key(|(at, column)| {
-                let lacks_pages = (needed_pages - column.load.spare_on(&column.member)).max(0);
-                let most_pages = Room::most_load_pages(self.shape, &column.member);
-                let overflows = column.load.pages() + u64::from(self.shape.slab_pages) > most_pages;
-                let slabs = column.load.pages().div_ceil(self.shape.slab_pages.into());
+                let overflows = !Room::fits(self.shape, &column.member, with_parity(column.load));
+                let (lacks_pages, held_pages) = match code {
+                    Code::Weighted if self.shape.tolerance.logs_parity() => (0, column.load.log_pages),
+                    _ => ((needed_pages - column.load.spare_on(&column.member)).max(0), column.load.pages()),
+                };
+                let slabs = held_pages.div_ceil(self.shape.slab_pages.into());
                 let shared: u32 = partners.iter().map(|&partner| column.shared[partner]).sum();
                 (overflows, lacks_pages, slabs, shared, scatter(salt.0, *at as u32))
             })
             .expect("a holder was left free");
-        column.load.parity_pages += u64::from(self.shape.slab_pages);
+        column.load = with_parity(column.load);
         partners.iter().for_each(|&partner| column.shared[partner] += 1);
         column.member.id
+    }
+}
+
+/// Has the two holders of a stripe swap wherever the first is fuller, since only the first parity takes frames. A swap that only
+/// passes the excess on is made too, because the next member may know one that can take it.
+fn even_out_frames(stripes: &mut [Stripe], mut fullness: BTreeMap<NodeId, i64>, slab_pages: i64) {
+    const ROUNDS: usize = 8;
+    for _ in 0..ROUNDS {
+        for Stripe { holder, second_holder, .. } in stripes.iter_mut() {
+            if let Some(second) =
+                second_holder.as_mut().filter(|it| fullness[holder] - fullness[it] >= slab_pages)
+            {
+                fullness.entry(*holder).and_modify(|pages| *pages -= slab_pages);
+                fullness.entry(*second).and_modify(|pages| *pages += slab_pages);
+                std::mem::swap(holder, second);
+            }
+        }
     }
 }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use spanvm_membership::{
     DoesNotFit, MAX_STRIPE_WIDTH, Member, Shape, View, first_view, hub_of, layout_of, numa_ranges,
 };
-use spanvm_units::{NodeId, Tolerance};
+use spanvm_units::{Medium, NodeId, Tolerance};
 
 const MIB: u32 = 256;
 const GIB: u32 = 1024 * MIB;
@@ -170,8 +170,8 @@ fn home_of_a_short_slab_takes_no_more_of_a_repair_than_the_others() {
 }
 
 #[test]
-fn second_parity_is_made_only_where_it_stays_in_ram() {
-    let tolerance = Tolerance::TwoLosses { evict_after_s: None, unprotected_output: false };
+fn second_parity_in_ram_is_made_only_where_it_stays_there() {
+    let tolerance = Tolerance::two_losses(Medium::Ram);
     let survives = |nodes: u32| {
         let shape = Shape { tolerance, ..Shape::new(320, 1536 * GIB, nodes as usize, true) };
         let view = first_view(shape, members(nodes, 174 * GIB)).unwrap();

@@ -6,9 +6,9 @@ use std::time::Instant;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use spanvm_membership::{Member, Shape, Stripe, first_view};
-use spanvm_memory::{LineFrame, PageBytes, Pool, prefetch};
+use spanvm_memory::{LineFrame, LogFile, PageBytes, Pool, prefetch};
 use spanvm_protection::{Action, HomeStore, Piece, Shard};
-use spanvm_units::{Epoch, NodeId, PAGE_BYTES, PageNumber, SlabId, StripeId, Tolerance};
+use spanvm_units::{Epoch, Medium, NodeId, PAGE_BYTES, PageNumber, SlabId, StripeId, Tolerance};
 
 /// Too many for the host's caches.
 const PAGES: u32 = 16_384;
@@ -20,9 +20,9 @@ const SHAPE: Shape = Shape {
     interpret: false,
     disk_pages: 0,
     allows_hub: true,
-    tolerance: Tolerance::OneLoss,
+    tolerance: Tolerance::ONE_LOSS,
 };
-const NODES: [NodeId; 2] = [NodeId(1), NodeId(2)];
+const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 const EPOCHS: u64 = 7;
 
 fn main() {
@@ -37,13 +37,48 @@ fn main() {
     });
     measure("the whole page", |page, rng| rng.fill(&mut page[..]));
     measure_lines();
+    println!(
+        "\nfor each random word, with any compaction: ns of CPU time for a second parity's holder to receive and commit it"
+    );
+    [Medium::Ram, Medium::Disk].into_iter().for_each(measure_second_parity);
+}
+
+fn measure_second_parity(medium: Medium) {
+    const UPDATES: usize = 1 << 17;
+    const ROUNDS: usize = 400;
+    let logs =
+        LogFile::start(tempfile::tempfile().expect("there is a disk"), 4 << 20).expect("a thread starts");
+    let pool =
+        Arc::new(Pool::new(5 * PAGES as usize, None).expect("the host has the memory").logging_to(logs));
+    let ([mut home, _, mut holder], mut rng) =
+        (home_stores(&pool, Some(medium)), ChaCha8Rng::seed_from_u64(0));
+    for _ in 0..UPDATES {
+        let (page, at) = (PageNumber(rng.random_range(0..PAGES)), rng.random_range(0..512) * 8);
+        let mut line = LineFrame::containing(home.frame_to_read(page), at).to_bytes();
+        line.as_chunks_mut().0[at / 8 % 8] = rng.random::<[u8; 8]>();
+        home.take_back_line(page.line_at(at), Epoch(1), &line);
+    }
+    let (wire, before) = (stage(&mut home, NODES[2]), cpu_nanos());
+    for _ in 0..ROUNDS {
+        wire.iter().for_each(|bytes| receive(&mut holder, bytes));
+        commit(&mut home, &mut holder);
+    }
+    println!("{:18} {:5}", format!("{medium:?}"), (cpu_nanos() - before) / (UPDATES * ROUNDS));
+}
+
+/// What all threads have taken so far.
+fn cpu_nanos() -> usize {
+    let of = |thread: std::fs::DirEntry| -> Option<usize> {
+        std::fs::read_to_string(thread.path().join("schedstat")).ok()?.split(' ').next()?.parse().ok()
+    };
+    std::fs::read_dir("/proc/self/task").expect("this is Linux").flatten().filter_map(of).sum()
 }
 
 /// Random 8-byte updates that come back by the line, each in a batch whose lines the home has just read.
 fn measure_lines() {
     const UPDATES: usize = 1 << 17;
     let pool = Arc::new(Pool::new(5 * PAGES as usize, None).expect("the host has the memory"));
-    let [mut home, mut holder] = home_stores(&pool);
+    let [mut home, mut holder, _] = home_stores(&pool, None);
     let (mut rng, mut best, mut sent) = (ChaCha8Rng::seed_from_u64(0), [u128::MAX; 4], 0);
     for epoch in (1..=EPOCHS).map(Epoch) {
         let mut place =
@@ -67,7 +102,7 @@ fn measure_lines() {
                 }
             }
         });
-        time(1, &mut || wire = stage(&mut home));
+        time(1, &mut || wire = stage(&mut home, NODES[1]));
         time(2, &mut || wire.iter().for_each(|bytes| receive(&mut holder, bytes)));
         sent = wire.iter().map(Vec::len).sum::<usize>() / UPDATES;
         time(3, &mut || commit(&mut home, &mut holder));
@@ -83,7 +118,7 @@ fn commit(home: &mut HomeStore, holder: &mut HomeStore) {
 
 fn measure(name: &str, write: fn(&mut PageBytes, &mut ChaCha8Rng)) {
     let pool = Arc::new(Pool::new(5 * PAGES as usize, None).expect("the host has the memory"));
-    let [mut home, mut holder] = home_stores(&pool);
+    let [mut home, mut holder, _] = home_stores(&pool, None);
     let (mut rng, mut pages) = (ChaCha8Rng::seed_from_u64(0), vec![[0; PAGE_BYTES]; PAGES as usize]);
     let (mut best, mut sent, mut held) = ([u128::MAX; 4], 0, 0);
     for epoch in (1..=EPOCHS).map(Epoch) {
@@ -100,7 +135,7 @@ fn measure(name: &str, write: fn(&mut PageBytes, &mut ChaCha8Rng)) {
         time(0, &mut || {
             (0..).zip(&pages).for_each(|(page, bytes)| home.take_back(PageNumber(page), epoch, bytes))
         });
-        time(1, &mut || wire = stage(&mut home));
+        time(1, &mut || wire = stage(&mut home, NODES[1]));
         time(2, &mut || wire.iter().for_each(|bytes| receive(&mut holder, bytes)));
         sent = wire.iter().map(Vec::len).sum::<usize>() / PAGES as usize;
         held = (pool.usage().ram_pages - before) * PAGE_BYTES / PAGES as usize;
@@ -109,8 +144,9 @@ fn measure(name: &str, write: fn(&mut PageBytes, &mut ChaCha8Rng)) {
     println!("{name:18} {best:5?} {sent:5} {held:5}");
 }
 
-/// A home, and its mirror.
-fn home_stores(pool: &Arc<Pool>) -> [HomeStore; 2] {
+/// A home, its mirror, and the holder of any second parity.
+fn home_stores(pool: &Arc<Pool>, second_parity: Option<Medium>) -> [HomeStore; 3] {
+    let shape = Shape { tolerance: Tolerance { second_parity, ..SHAPE.tolerance }, ..SHAPE };
     let member = |id| Member {
         id,
         address: ([127, 0, 0, 1], 0).into(),
@@ -119,27 +155,27 @@ fn home_stores(pool: &Arc<Pool>) -> [HomeStore; 2] {
         spill_pages: u32::MAX,
         file_system: 0,
     };
-    let mut view = first_view(SHAPE, NODES.map(member).into()).expect("it fits");
+    let mut view = first_view(shape, NODES.map(member).into()).expect("it fits");
     view.stripes = vec![Stripe {
         id: StripeId(0),
         slabs: vec![SlabId(0)],
         holder: NODES[1],
-        second_holder: None,
+        second_holder: second_parity.map(|_| NODES[2]),
         seeded: true,
     }];
     NODES.map(|id| {
-        let mut home_store = HomeStore::new(id, SHAPE, Shard { number: 0, count: 1 }, pool.clone());
+        let mut home_store = HomeStore::new(id, shape, Shard { number: 0, count: 1 }, pool.clone());
         home_store.enter_view(&view, &mut Vec::new());
         home_store
     })
 }
 
-fn stage(home: &mut HomeStore) -> Vec<Vec<u8>> {
+fn stage(home: &mut HomeStore, holder: NodeId) -> Vec<Vec<u8>> {
     let mut actions = Vec::new();
     home.stage(&mut actions);
     let encode = |action| match action {
-        Action::Send(_, page, message) => postcard::to_stdvec(&(page, message)).ok(),
-        Action::Found(_) => None,
+        Action::Send(to, page, message) if to == holder => postcard::to_stdvec(&(page, message)).ok(),
+        _ => None,
     };
     actions.into_iter().filter_map(encode).collect()
 }

@@ -7,7 +7,7 @@ use spanvm_units::{Code, LINE_BYTES, PAGE_BYTES};
 
 /// An element of the field, by which bytes are multiplied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Factor(u8);
+pub(crate) struct Factor(pub u8);
 
 impl Factor {
     pub const ONE: Self = Self(1);

@@ -5,10 +5,11 @@ use spanvm_memory::Pool;
 use spanvm_units::{NodeId, SlabId, StripeId, View};
 
 use crate::column::Column;
+use crate::logged_column::{BIN_ROWS, LoggedColumn};
 use crate::{Delta, Violation};
 
 /// Few enough that the shard's lock is soon free again.
-const MOST_ROWS: usize = 256;
+const MOST_ROWS: usize = BIN_ROWS;
 
 /// What one column of a home store is a part of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,19 +49,20 @@ impl Excerpt {
         Self { holding, rows: rows.take(MOST_ROWS).map(copy).collect() }
     }
 
+    pub(crate) fn of_logged(holding: Holding, logged: &LoggedColumn, first_row: usize, pool: &Pool) -> Self {
+        let rows = logged.next_from(first_row).into_iter().flat_map(|row| logged.rows_beside(row, pool));
+        Self { holding, rows: rows.filter(|(row, _)| *row >= first_row).collect() }
+    }
+
     /// The row at which the next excerpt begins, unless this one is empty.
     pub fn next_row(&self) -> Option<usize> {
         self.rows.last().map(|(row, _)| row + 1)
     }
 
-    pub(crate) fn put_in(&self, column: &mut Column, rows: usize, pool: &Pool) -> Result<(), Violation> {
-        for (row, content) in &self.rows {
-            if *row >= rows || column.get(*row).is_some() {
-                return Err(Violation::MisplacedPiece);
-            }
-            content.check()?;
-            content.apply(column.touch(*row, pool));
-        }
-        Ok(())
+    /// Its rows, if they are sound and fit a column of some length.
+    pub(crate) fn checked_rows(&self, column_rows: usize) -> Result<&[(usize, Delta)], Violation> {
+        self.rows.iter().try_for_each(|(_, content)| content.check())?;
+        let fits = self.rows.iter().all(|(row, _)| *row < column_rows);
+        fits.then_some(&self.rows[..]).ok_or(Violation::MisplacedPiece)
     }
 }

@@ -2,8 +2,7 @@
 //!
 //! [`Epochs`] is a node's progress through cut, stage and commit, and [`Pace`] says how much an epoch may
 //! hold. A [`HomeStore`] keeps one shard of the node's lasting memory: its home pages, their undo, and the
-//! parity that it holds for others. [`Checkpoints`] keeps the rest of the guest: vCPUs and devices. After a loss,
-//! a [`Hold`] says how long output may wait for protection to return.
+//! parity that it holds for others. [`Checkpoints`] keeps the rest of the guest: vCPUs and devices.
 
 mod changes;
 mod checkpoints;
@@ -12,8 +11,8 @@ mod column;
 mod delta;
 mod epochs;
 mod excerpt;
-mod hold;
 mod home_store;
+mod logged_column;
 mod pace;
 mod parity;
 mod piece;
@@ -33,7 +32,6 @@ pub use column::Shard;
 pub use delta::Delta;
 pub use epochs::{Epochs, Step};
 pub use excerpt::{Excerpt, Holding};
-pub use hold::Hold;
 pub use home_store::{Action, HomeStore, Message, StagedShard};
 pub use pace::{Awaited, Pace};
 pub use piece::Piece;

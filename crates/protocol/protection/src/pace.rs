@@ -124,11 +124,6 @@ impl Pace {
             }
     }
 
-    /// The longest that output would now wait for a cut.
-    pub fn longest_wait(&self) -> Duration {
-        self.awaited_epoch.max(self.busy_epoch)
-    }
-
     /// An epoch was cut.
     pub fn handle_cut(&mut self, written_pages: usize, now: Duration) {
         self.cut_at = now;

@@ -7,17 +7,17 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use spanvm_memory::{Frame, Pool, prefetch};
+use spanvm_memory::{Pool, prefetch};
 use spanvm_planted::strikes;
 use spanvm_units::{Epoch, PageNumber, Parity, SlabId, StripeId};
 
 use crate::code::Factor;
 use crate::column::Grid;
 use crate::piece::Piece;
-use crate::repair::{Sum, Term};
+use crate::repair::{Place, Sum, Term};
 use crate::tape::Tape;
 use crate::word_log::{RECORD_BYTES, WordChange};
-use crate::{Changes, Violation, delta};
+use crate::{Changes, Violation};
 
 /// How many words are fetched from RAM side by side.
 const PREFETCHED_WORDS: usize = 32;
@@ -133,16 +133,21 @@ impl Parities {
         match form {
             Form::Pages => {
                 for (page, delta) in Changes(message).records() {
-                    self.for_each_sum_of(page, |factor, frame| delta::apply(delta, factor, frame));
+                    self.for_each_sum_of(page, |sum, row, factor, pool| sum.add(row, factor, delta, pool));
                 }
             }
             Form::Words => {
                 let mut fetched = Vec::with_capacity(PREFETCHED_WORDS);
                 for records in message.chunks(PREFETCHED_WORDS * RECORD_BYTES) {
                     for change in WordChange::all_in(records) {
-                        self.for_each_sum_of(change.page, |factor, frame| {
-                            prefetch(frame.as_ptr().addr() + change.offset());
-                            fetched.push((change, factor, frame));
+                        self.for_each_sum_of(change.page, |sum, row, factor, pool| {
+                            match sum.place(row, pool) {
+                                Place::Frame(frame) => {
+                                    prefetch(frame.as_ptr().addr() + change.offset());
+                                    fetched.push((change, factor, frame));
+                                }
+                                Place::Log(logged) => logged.add_word(row, factor, change, pool),
+                            }
                         });
                     }
                     fetched.drain(..).for_each(|(change, factor, frame)| change.apply(factor, frame));
@@ -151,13 +156,13 @@ impl Parities {
         }
     }
 
-    /// Visits each frame that a page is a term of now.
+    /// Visits each sum that a page is a term of now, with the page's row and coefficient.
     #[inline]
-    fn for_each_sum_of(&mut self, page: PageNumber, mut visit: impl FnMut(Factor, Frame)) {
+    fn for_each_sum_of(&mut self, page: PageNumber, mut visit: impl FnMut(&mut Sum, usize, Factor, &Pool)) {
         let (slab, row) = self.grid.locate(page);
         for (stripe, term) in &self.terms[&slab] {
             if let Some(sum) = self.sums.get_mut(stripe).filter(|sum| sum.includes(row, *term)) {
-                visit(term.factor, sum.column.touch(row, &self.pool));
+                visit(sum, row, term.factor, &self.pool);
             }
         }
     }

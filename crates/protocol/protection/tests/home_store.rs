@@ -21,7 +21,7 @@ const SHAPE: Shape = Shape {
     interpret: false,
     disk_pages: 0,
     allows_hub: true,
-    tolerance: Tolerance::OneLoss,
+    tolerance: Tolerance::ONE_LOSS,
 };
 const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 const HOLDER: usize = 2;

@@ -11,8 +11,8 @@ use rand_chacha::ChaCha8Rng;
 use spanvm_memory::{Frame, PageBytes, Pool};
 use spanvm_protection::{Action, HomeStore, Message, Piece, Shard};
 use spanvm_units::{
-    Epoch, Inheritance, LINE_BYTES, Lane, Member, NodeId, PAGE_BYTES, PageNumber, Parity, Resume, Shape,
-    SlabId, Stripe, StripeId, View,
+    Epoch, Inheritance, LINE_BYTES, Lane, Medium, Member, NodeId, PAGE_BYTES, PageNumber, Parity, Resume,
+    Shape, SlabId, Stripe, StripeId, Tolerance, View,
 };
 
 const SLABS: u32 = 3;
@@ -45,8 +45,12 @@ struct Cluster {
 type Route = (NodeId, NodeId, Lane);
 
 impl Cluster {
-    fn new(seed: u64) -> Self {
-        let shape = Shape { slab_pages: SLAB_PAGES, ..Shape::new(1, SLABS * SLAB_PAGES, 3, true) };
+    fn new(seed: u64, medium: Medium) -> Self {
+        let shape = Shape {
+            slab_pages: SLAB_PAGES,
+            tolerance: Tolerance::two_losses(medium),
+            ..Shape::new(1, SLABS * SLAB_PAGES, 3, true)
+        };
         let member = |id| Member {
             id: NodeId(id),
             address: ([127, 0, 0, 1], 0).into(),
@@ -226,10 +230,19 @@ impl Cluster {
 
 #[test]
 fn no_committed_write_is_lost_wherever_a_view_interrupts_a_repair() {
+    interrupt_repairs(Medium::Ram);
+}
+
+#[test]
+fn none_is_lost_with_the_second_parity_on_disk() {
+    interrupt_repairs(Medium::Disk);
+}
+
+fn interrupt_repairs(medium: Medium) {
     let mut pairs = 0;
     for seed in 0..600 {
         println!("seed {seed}");
-        let mut cluster = Cluster::new(seed);
+        let mut cluster = Cluster::new(seed, medium);
         while cluster.nodes.len() > LEAST_NODES {
             let most_steps = 1 << cluster.rng.random_range(0..12);
             (0..cluster.rng.random_range(0..most_steps)).for_each(|_| cluster.step(true));
@@ -249,7 +262,7 @@ fn no_committed_write_is_lost_wherever_a_view_interrupts_a_repair() {
 
 #[test]
 fn repair_needs_no_commit_and_reads_just_what_it_said_was_left() {
-    let mut cluster = Cluster::new(1);
+    let mut cluster = Cluster::new(1, Medium::Ram);
     for page in (0..SLABS * SLAB_PAGES).map(PageNumber) {
         cluster.node(cluster.view.home_of(page)).store.take_back(page, Epoch(1), &[7; PAGE_BYTES]);
         cluster.writes.push((Epoch(1), page, [7; PAGE_BYTES]));

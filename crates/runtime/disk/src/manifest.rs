@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use spanvm_units::{
-    Member, NodeId, Replica, Resume, Shape, SlabId, Stripe, StripeId, Tolerance, View, ViewId,
+    Medium, Member, NodeId, Replica, Resume, Shape, SlabId, Stripe, StripeId, Tolerance, View, ViewId,
 };
 
 use crate::Manifest;
@@ -43,9 +43,41 @@ struct StoredShape {
 /// What follows that, unless the share is older than the second parity.
 #[derive(Default, Serialize, Deserialize)]
 struct SecondParities {
-    tolerance: Tolerance,
+    tolerance: StoredTolerance,
     /// One for each stripe.
     holders: Vec<Option<NodeId>>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+enum StoredTolerance {
+    #[default]
+    Plain,
+    /// The rest have `evict_after_s` and `unprotected_output`.
+    SecondInRam(Option<u32>, bool),
+    SecondOnDisk(Option<u32>, bool),
+    NoSecond(Option<u32>, bool),
+}
+
+impl From<Tolerance> for StoredTolerance {
+    fn from(Tolerance { second_parity, evict_after_s, unprotected_output }: Tolerance) -> Self {
+        match second_parity {
+            Some(Medium::Ram) => Self::SecondInRam(evict_after_s, unprotected_output),
+            Some(Medium::Disk) => Self::SecondOnDisk(evict_after_s, unprotected_output),
+            None => Self::NoSecond(evict_after_s, unprotected_output),
+        }
+    }
+}
+
+impl From<StoredTolerance> for Tolerance {
+    fn from(stored: StoredTolerance) -> Self {
+        let (second_parity, evict_after_s, unprotected_output) = match stored {
+            StoredTolerance::Plain => (None, None, false),
+            StoredTolerance::SecondInRam(seconds, speaks) => (Some(Medium::Ram), seconds, speaks),
+            StoredTolerance::SecondOnDisk(seconds, speaks) => (Some(Medium::Disk), seconds, speaks),
+            StoredTolerance::NoSecond(seconds, speaks) => (None, seconds, speaks),
+        };
+        Self { second_parity, evict_after_s, unprotected_output }
+    }
 }
 
 impl Manifest {
@@ -54,8 +86,10 @@ impl Manifest {
             View::clone(&self.view);
         let Shape { vcpus, ram_pages, slab_pages, protect, interpret, disk_pages, allows_hub, tolerance } =
             shape;
-        let second =
-            SecondParities { tolerance, holders: stripes.iter().map(|it| it.second_holder).collect() };
+        let second = SecondParities {
+            tolerance: tolerance.into(),
+            holders: stripes.iter().map(|it| it.second_holder).collect(),
+        };
         let stored = StoredManifest {
             version: self.version,
             node: self.node,
@@ -78,7 +112,7 @@ impl Manifest {
         let (stored, rest): (StoredManifest, _) = postcard::take_from_bytes(bytes).ok()?;
         let second =
             if rest.is_empty() { SecondParities::default() } else { postcard::from_bytes(rest).ok()? };
-        let (tolerance, mut holders) = (second.tolerance, second.holders.into_iter());
+        let (tolerance, mut holders) = (second.tolerance.into(), second.holders.into_iter());
         let StoredShape { vcpus, ram_pages, slab_pages, protect, interpret, disk_pages, allows_hub } =
             stored.shape;
         let stripe = |(id, slabs, holder, seeded)| Stripe {

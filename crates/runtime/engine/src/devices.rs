@@ -4,10 +4,9 @@
 //! the mark that it had at the cut of the last committed epoch, or at once if the guest is not protected. A change to a
 //! disk also waits until the last snapshot is spent, since the disks are a part of it.
 //!
-//! After a failover a commit is not enough, since one more loss would take it. While a [`Hold`] lasts, the streams and frames
-//! stay where they were until the guest is protected again, and so does what the last view had committed and not yet sent. The
-//! disks have replicas of their own, and do not wait. Nor does a guest that has halted: its output is all that is left to lose.
-//! A guest with two parities is seldom unprotected, so its output goes on waiting after the hold has ended.
+//! A commit is not enough while one more loss would take it. The streams and frames then wait at the [`Gate`], with no deadline, and so
+//! does what the last view had committed and not yet sent. The disks have replicas of their own, and do not wait. Nor does a guest
+//! that has halted: its output is all that is left to lose.
 //!
 //! Its effects must happen in the order in which it made them: a line that is raised and then lowered must not arrive the
 //! other way round. So they are not returned, but handed to the caller's [`Wiring`] while the board is still locked.
@@ -16,10 +15,9 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
 use spanvm_board::{Board, DiskOp, DiskRequest, Dma, Mark, Miss, Progress, StreamId};
-use spanvm_membership::Membership;
+use spanvm_membership::Gate;
 use spanvm_planted::{planted, strikes};
 use spanvm_policy::{Heuristic, Pressure};
-use spanvm_protection::Hold;
 use spanvm_sync::{Level, Mutex};
 use spanvm_units::{Epoch, GuestTime, PageNumber, output_window_bytes};
 use spanvm_vcpu::VcpuMessage;
@@ -48,21 +46,17 @@ pub(crate) struct Devices {
     pressing_output_waits: AtomicBool,
     /// Whether it is the guest's end, so that a longer epoch would gain nothing.
     halt_waits: AtomicBool,
-    /// Whether there is a hold, for those who do not lock the board.
-    is_holding: AtomicBool,
-    /// The same for a hold or a wait for protection.
-    withholds_output: AtomicBool,
+    /// Whether the gate opens with a commit, for those who do not lock the board.
+    awaits_commits: AtomicBool,
 }
 
 struct State {
     board: Board,
-    /// The same as `committed`, unless there is a hold.
+    /// The same as `committed`, while the gate is open.
     released: Mark,
     committed: Mark,
     at_cut: Mark,
-    hold: Option<Hold>,
-    /// Whether output waits, with no deadline, until this view is known to be protected.
-    awaits_protection: bool,
+    gate: Gate,
     next_disk_request: u64,
     alarm: Option<GuestTime>,
     pressure: Pressure,
@@ -70,29 +64,19 @@ struct State {
 
 impl Devices {
     /// Devices at power-on or as of a commit.
-    pub fn new(node: &LocalNode, mut board: Board, hold: Option<Hold>) -> Self {
+    pub fn new(node: &LocalNode, mut board: Board) -> Self {
         board.allow_windows(output_window_bytes(node.least_budget_bytes()));
         let (released, next_disk_request, alarm, pressure) = Default::default();
         let (committed, at_cut) = (board.mark(), board.mark());
-        let awaits_protection =
-            node.view.resume.is_some() && node.view.shape.tolerance.always_protects_output();
-        let mut state = State {
-            board,
-            released,
-            committed,
-            at_cut,
-            hold,
-            awaits_protection,
-            next_disk_request,
-            alarm,
-            pressure,
-        };
+        let is_open = node.view.resume.is_none() || node.view.shape.tolerance.unprotected_output;
+        let gate = if is_open { Gate::Open } else { Gate::AwaitsCommit };
+        let mut state =
+            State { board, released, committed, at_cut, gate, next_disk_request, alarm, pressure };
         state.release();
         let (is_scheduled, pins, output_waits, exchange_waits, pressing_output_waits, halt_waits) =
             Default::default();
         Self {
-            is_holding: state.hold.is_some().into(),
-            withholds_output: state.withholds_output().into(),
+            awaits_commits: (!is_open).into(),
             state: Mutex::new(Level::Board, state),
             is_scheduled,
             pins,
@@ -124,17 +108,13 @@ impl Devices {
         self.halt_waits.load(SeqCst)
     }
 
-    pub fn is_holding(&self) -> bool {
-        self.is_holding.load(SeqCst)
+    pub fn awaits_commits(&self) -> bool {
+        self.awaits_commits.load(SeqCst)
     }
 
-    pub fn withholds_output(&self) -> bool {
-        self.withholds_output.load(SeqCst)
-    }
-
-    /// Whether output is held for a repair that is worth hurrying.
+    /// Whether output waits for a repair, which is then worth hurrying.
     pub fn awaits_repair(&mut self) -> bool {
-        self.state.get_mut().hold.is_some_and(|hold| hold.awaits_repair())
+        self.state.get_mut().gate == Gate::AwaitsRepair
     }
 
     /// Lends the board, with the mark up to which its output is released.
@@ -208,46 +188,21 @@ impl Devices {
         let state = &mut *self.state.lock();
         state.pressure.on_commit(epoch, node.now());
         if node.is_protected() {
-            let is_in_vain = |hold: &mut Hold| {
-                let tally = node.policy.placer.last_tally();
-                if tally.is_link_slow {
-                    hold.handle_slow_link();
-                }
-                !hold.handle_commit(tally.repair_pages, tally.has_waits(), node.host_time())
-            };
-            if state.hold.take_if(is_in_vain).is_some() && !state.awaits_protection {
-                tracing::info!("protection will not be back in time, so output leaves without it");
-            }
             state.committed = state.at_cut.clone();
             self.release(node, state, wiring);
         }
     }
 
-    /// Ends a hold if the guest is protected again, or its new parity has been given up. It also ends if its time is up
-    /// between two commits, unless the next may be late because a second member is gone.
-    pub fn review_hold(&self, node: &LocalNode, membership: &Membership, wiring: &mut impl Wiring) {
+    /// The log has said whether output may leave.
+    pub fn set_gate(&self, node: &LocalNode, gate: Gate, wiring: &mut impl Wiring) {
         let state = &mut *self.state.lock();
-        let is_due = |hold: &mut Hold| hold.ends_at() <= node.host_time() && !membership.expects_loss();
-        state.awaits_protection &= !membership.is_protected() || membership.lacks_room();
-        if membership.is_protected() || membership.lacks_room() {
-            state.hold = None;
-        } else if state.hold.take_if(is_due).is_some() && !state.awaits_protection {
-            tracing::info!("protection is not back in time, so output leaves without it");
-        }
-        self.release(node, state, wiring);
-    }
-
-    /// The view's new parity has been given up, so its protection may end with its next commit.
-    pub fn doubt_protection(&self, node: &LocalNode, wiring: &mut impl Wiring) {
-        let state = &mut *self.state.lock();
-        state.awaits_protection = node.view.shape.tolerance.always_protects_output();
+        state.gate = gate;
         self.release(node, state, wiring);
     }
 
     fn release(&self, node: &LocalNode, state: &mut State, wiring: &mut impl Wiring) {
         let has_moved = state.release();
-        self.is_holding.store(state.hold.is_some(), SeqCst);
-        self.withholds_output.store(state.withholds_output(), SeqCst);
+        self.awaits_commits.store(matches!(state.gate, Gate::AwaitsCommit | Gate::AwaitsRepair), SeqCst);
         if has_moved {
             self.follow_board(node, state, wiring);
             node.cx.host.wake_clients();
@@ -293,15 +248,10 @@ impl Devices {
 }
 
 impl State {
-    fn withholds_output(&self) -> bool {
-        (self.hold.is_some() || self.awaits_protection) && !self.committed.halted
-    }
-
-    /// Releases what has been committed, as far as a hold allows. Says whether that is anything new.
+    /// Releases what has been committed, as far as the gate allows. Says whether that is anything new.
     fn release(&mut self) -> bool {
-        self.hold.take_if(|_| self.committed.halted);
         let Mark { output, frames, .. } =
-            if self.withholds_output() { &self.released } else { &self.committed };
+            if self.gate == Gate::Open || self.committed.halted { &self.committed } else { &self.released };
         let released = Mark { output: *output, frames: *frames, ..self.committed };
         std::mem::replace(&mut self.released, released) != self.released
     }

@@ -43,6 +43,8 @@ pub struct ViewEnded;
 struct Group {
     membership: Membership,
     next_tick: Duration,
+    /// Whether the devices have heard what the latest events mean for their output.
+    is_gate_set: bool,
     departure: Option<Departure>,
 }
 
@@ -79,7 +81,7 @@ impl Engine {
     }
 
     fn new(membership: Membership, inbox: Inbox, cx: Arc<Context>) -> Self {
-        let group = Group { membership, next_tick: Duration::ZERO, departure: None };
+        let group = Group { membership, next_tick: Duration::ZERO, departure: None, is_gate_set: false };
         Self {
             cx,
             group: Mutex::new(Level::Membership, group),
@@ -293,7 +295,8 @@ impl Engine {
 impl Engine {
     fn report_and_tick(&self, now: Duration) {
         let group = &mut *self.group.lock();
-        if let Some((view, epoch, staged)) = self.cx.report.lock().take() {
+        let owes_news = self.cx.pool.logs().has_lost_a_log() && group.membership.report_lost_parity();
+        if let Some((view, epoch, staged)) = self.cx.report.lock().take_if(|_| !owes_news) {
             group.membership.handle_staged(view, epoch, staged);
         }
         if now >= group.next_tick {
@@ -303,7 +306,6 @@ impl Engine {
         }
         self.cx.alarm.ring_by(group.next_tick);
         self.follow(group);
-        self.with_guest(|guest| guest.review_hold(&group.membership));
     }
 
     fn consult<R>(&self, ask: impl FnOnce(&mut Membership, Duration) -> R) -> R {
@@ -326,12 +328,20 @@ impl Engine {
                 group.departure = Some(departure);
             }
             self.apply(event);
+            self.review_gate(group);
+        }
+        if !group.is_gate_set {
+            self.review_gate(group);
         }
         while let Some((to, message)) = group.membership.poll_message() {
             if !self.cx.host.is_stuck(to) {
                 Envelope::Membership(message).encode(|bytes| self.cx.host.send(to, Lane::Urgent, bytes));
             }
         }
+    }
+
+    fn review_gate(&self, group: &mut Group) {
+        group.is_gate_set = self.with_guest(|guest| guest.review_gate(&group.membership)) == Some(true);
     }
 
     fn apply(&self, event: Event) {
@@ -349,6 +359,7 @@ impl Engine {
                 self.stop_world().enter(&self.cx, view, &mut deferred);
                 *self.deferred.lock() = deferred;
             }
+            Event::ProtectionChanged => {}
             Event::Repaired => _ = self.with_guest(Dispatcher::drop_degraded),
             Event::Seed => _ = self.with_guest(Dispatcher::begin_seeding),
             Event::DropUnseeded => {

@@ -21,7 +21,7 @@ use spanvm_engine::{
 };
 use spanvm_membership::{Departure, DrainRefused, Member, SuspensionStep, View, keepalive_peers};
 use spanvm_memory::Frame;
-use spanvm_memory::{Pool, SpillError};
+use spanvm_memory::{LogFile, Pool, SpillError};
 use spanvm_policy::Heuristic;
 use spanvm_policy::workers::Neighbours;
 use spanvm_profile::{Count, Meter, Profile, Readings};
@@ -255,13 +255,18 @@ impl Guest {
 
 /// The frames of a node.
 pub(crate) fn pool(me: &Member, folder: &Path) -> io::Result<Pool> {
-    Ok(Pool::new(me.budget_pages as usize, Some(spill_file(folder)?))?.stopping_with(stop_for_spill))
+    let budget_bytes = u64::from(me.budget_pages) * spanvm_units::PAGE_BYTES as u64;
+    let logs = LogFile::start(
+        nameless_file(&folder.join("parity"))?,
+        spanvm_capacity::log_backlog_bytes(budget_bytes) as usize,
+    )?;
+    let pool = Pool::new(me.budget_pages as usize, Some(nameless_file(&folder.join("spill"))?))?;
+    Ok(pool.logging_to(logs).stopping_with(stop_for_spill))
 }
 
-/// A file for frames beyond the budget. It has no name, so guest memory never outlives the process.
-fn spill_file(folder: &Path) -> io::Result<File> {
-    let path = folder.join("spill");
-    let file = File::options().read(true).write(true).create(true).truncate(true).mode(0o600).open(&path)?;
+/// A file for what is beyond the budget. It has no name, so guest memory never outlives the process.
+fn nameless_file(path: &Path) -> io::Result<File> {
+    let file = File::options().read(true).write(true).create(true).truncate(true).mode(0o600).open(path)?;
     fs::remove_file(path)?;
     Ok(file)
 }

@@ -132,10 +132,14 @@ pub(crate) fn check_joiner(
 ) -> Result<(), LoadError> {
     let (me, members) = (node.among(roster.members()), roster.assignments.len());
     let home_pages = u64::from(shape.ram_pages) / (members as u64 + 1);
-    let share = Load { home_pages, parity_pages: home_pages / members.clamp(1, MAX_STRIPE_WIDTH) as u64 };
+    let share = Load {
+        home_pages,
+        parity_pages: home_pages / members.clamp(1, MAX_STRIPE_WIDTH) as u64,
+        log_pages: 0,
+    };
     let is_smallest = roster.members().all(|member| member.budget_pages > me.budget_pages);
     let allowed_pages = u64::from(me.budget_pages) + u64::from(shape.disk_pages.max(me.budget_pages / 2));
-    if is_smallest && share.pages() > Room::most_load_pages(*shape, &me).min(allowed_pages) {
+    if is_smallest && (share.pages() > allowed_pages || !Room::fits(*shape, &me, share)) {
         return Err(LoadError::NoRoom(Bytes(share.pages() * PAGE_BYTES as u64)));
     }
     let needs = Needs {

@@ -1,4 +1,4 @@
-//! The room that a node's folder has for its spill file.
+//! The room that a node's folder has for its spill file, and for the logs of a second parity.
 //!
 //! The node tells the log how much there is, and no view asks for more. Room that the replicas were promised does not count.
 //! What a view does ask for is allocated as the view begins, so that neither a replica nor anything else on that disk can take it. New parity is made only once
@@ -39,6 +39,8 @@ pub(crate) struct Claim {
     /// What it puts there, and that with its slack.
     planned_pages: u64,
     pages: u64,
+    /// What it asks of the file of logs.
+    log_pages: u64,
     /// The members that have their folders on this file system.
     sharers: Vec<NodeId>,
     /// If so, the log decides whether the guest goes on without a node whose file fails, or waits for it.
@@ -47,12 +49,13 @@ pub(crate) struct Claim {
 
 impl Claim {
     pub fn of(view: &View, me: &Member) -> Self {
-        let (planned_pages, pages) =
-            view.room(me.id).map_or((0, 0), |it| (it.file_pages, it.most_file_pages()));
+        let (planned_pages, pages, log_pages) =
+            view.room(me.id).map_or((0, 0, 0), |it| (it.file_pages, it.most_file_pages(), it.log_pages));
         Self {
             view: view.id,
             planned_pages,
             pages,
+            log_pages,
             sharers: neighbours(me, &view.members).chain([me.id]).collect(),
             can_fail_over: view.shape.protect,
         }
@@ -94,7 +97,11 @@ impl SpillRoom {
     /// Runs for as long as the process, and takes a claim for each view.
     pub fn watch(&self, engine: &Engine, disks: &Disks, claims: &Receiver<Claim>) {
         let pool = engine.pool();
-        let (Some(file), Ok(mut claim)) = (pool.spill_file(), claims.recv()) else { return };
+        let (Some(file), Some(logs), Ok(mut claim)) = (pool.spill_file(), pool.logs().file(), claims.recv())
+        else {
+            return;
+        };
+        let held_bytes = || file.held_bytes() + logs.held_bytes();
         if claim.can_fail_over {
             pool.wait_out_failures();
         }
@@ -102,12 +109,16 @@ impl SpillRoom {
         loop {
             let is_new = answered.replace(claim.view) != Some(claim.view);
             let (sharers, owed_bytes) = (claim.sharers.len(), disks.owed_bytes(&claim.sharers));
-            let bytes = if self.outlasts_ram(sharers) { 0 } else { claim.pages * PAGE_BYTES as u64 };
+            let wanted = [(file, claim.pages), (logs, claim.log_pages)]
+                .map(|(file, pages)| (file, pages * PAGE_BYTES as u64));
+            let bytes = if self.outlasts_ram(sharers) { 0 } else { wanted[0].1 + wanted[1].1 };
             let mut outcome = Ok(());
             if bytes > 0 && (is_new || !was_met) {
-                // In case the disk hangs.
-                pool.set_file_room(0, 0);
-                outcome = self.take(file, bytes, owed_bytes);
+                if claim.pages > 0 {
+                    // In case the disk hangs.
+                    pool.set_file_room(0, 0);
+                }
+                outcome = self.take(wanted, owed_bytes);
             }
             if let Some(error) = outcome.as_ref().err().filter(|_| was_met) {
                 tracing::warn!(
@@ -118,12 +129,13 @@ impl SpillRoom {
             was_met = outcome.is_ok();
             // The free space does not show a quota, so a refusal has the last word.
             let pages = match outcome {
-                Ok(()) => self.pages(file.held_bytes(), owed_bytes, sharers),
-                Err(error) if is_out_of_room(&error) => rounded_pages(file.held_bytes()),
+                Ok(()) => self.pages(held_bytes(), owed_bytes, sharers),
+                Err(error) if is_out_of_room(&error) => rounded_pages(held_bytes()),
                 Err(_) => 0,
             };
             engine.set_spill_room(pages);
-            pool.set_file_room(pages as usize, claim.planned_pages as usize);
+            let log_pages = logs.held_bytes() as usize / PAGE_BYTES;
+            pool.set_file_room((pages as usize).saturating_sub(log_pages), claim.planned_pages as usize);
             if is_new {
                 engine.handle_claim(claim.view, was_met);
             }
@@ -132,13 +144,15 @@ impl SpillRoom {
         }
     }
 
-    /// Has the file hold so many bytes, and the disk show that it answers.
-    fn take(&self, file: &SpillFile, bytes: u64, owed_bytes: u64) -> io::Result<()> {
+    /// Has each file hold so many bytes, and the disk show that it answers.
+    fn take(&self, wanted: [(&SpillFile, u64); 2], owed_bytes: u64) -> io::Result<()> {
         // A refusal by the file system can leave the file with all that was free.
-        if bytes > file.held_bytes() + self.free_bytes(owed_bytes) {
+        let lacking_bytes: u64 =
+            wanted.iter().map(|(file, bytes)| bytes.saturating_sub(file.held_bytes())).sum();
+        if lacking_bytes > self.free_bytes(owed_bytes) {
             return Err(Errno::NOSPC.into());
         }
-        file.reserve(bytes)?;
+        wanted.into_iter().try_for_each(|(file, bytes)| file.reserve(bytes))?;
         File::open(&self.folder)?.sync_all()
     }
 

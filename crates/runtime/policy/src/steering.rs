@@ -77,9 +77,7 @@ pub struct Tally {
     pub has_booted: bool,
     /// Whether a node is rebuilding or seeding.
     pub is_repairing: bool,
-    /// The most pages that one node has yet to rebuild and seed.
-    pub repair_pages: u64,
-    /// Whether output is held until that is done, and the guest has had its turn to catch up.
+    /// Whether output waits until that is done.
     pub is_repair_awaited: bool,
     /// Whether the output waits for one commit after another.
     pub is_output_pressing: bool,
@@ -187,7 +185,6 @@ impl Tally {
         self.longest_stall = self.longest_stall.max(other.longest_stall);
         self.has_booted |= other.has_booted;
         self.is_repairing |= other.is_repairing;
-        self.repair_pages = self.repair_pages.max(other.repair_pages);
         self.is_repair_awaited |= other.is_repair_awaited;
         self.is_output_pressing |= other.is_output_pressing;
         self.has_exchange |= other.has_exchange;
@@ -205,11 +202,6 @@ impl Tally {
     /// Whether misses have all but stopped some vCPU.
     pub fn has_stall(&self) -> bool {
         self.longest_stall >= crate::timesheet::LONGEST_STALL_TICKS
-    }
-
-    /// Whether the vCPUs have spent a good part of the time waiting for pages or cores.
-    pub fn has_waits(&self) -> bool {
-        self.active.saturating_sub(self.running) > self.elapsed / 4
     }
 
     /// Adds the next epoch.

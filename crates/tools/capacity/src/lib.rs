@@ -14,7 +14,7 @@ use std::fmt;
 pub use folder::FolderNeeds;
 pub use limits::{Limit, Limits, allow_many_files, cores, free_disk_bytes, memory_bytes};
 pub use needs::{Needs, Resource, Shortage, TooSmall};
-pub use overhead::{Overhead, budget_within, lane_bytes};
+pub use overhead::{Overhead, budget_within, lane_bytes, log_backlog_bytes};
 
 /// A number of bytes, shown in the unit that a person would choose.
 #[derive(Clone, Copy, Debug)]

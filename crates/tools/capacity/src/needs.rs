@@ -7,7 +7,7 @@ use spanvm_units::{Lane, PAGE_BYTES, Shape};
 use crate::{Bytes, FolderNeeds, Limit, Limits, Overhead, budget_within, cores};
 
 /// Logs, disks, the listener, the connections of clients, and those that confinement sets aside.
-const FILES_BESIDE_LANES: u64 = 42;
+const FILES_BESIDE_LANES: u64 = 43;
 /// Its own five, and those that serve clients and ask peers.
 const THREADS_BESIDE_WORKERS: u64 = 11;
 const CLIENT_THREADS: u64 = 12;

@@ -4,6 +4,8 @@
 //! is the one formula for the rest: a node's default budget, `spanvm plan` and the checks before a run all go by it.
 //! Code, TLBs, compressed copies, lines, scouts and lanes are held to their terms by whatever allocates them. `docs/scale.md` explains each.
 
+use std::ops::RangeInclusive;
+
 use serde::Serialize;
 use spanvm_cpu::{Tlb, TlbSizes};
 use spanvm_units::{
@@ -38,6 +40,12 @@ const BYTES_PER_OUTPUT_WINDOW_BYTE: u64 = 3 * 3 + 2;
 /// A small node's cut sends most of its cache at once.
 const LEAST_LANE_BYTES: u64 = 64 << 20;
 const BUDGET_PER_LANE_BYTE: u64 = 256;
+/// Blocks of a second parity that wait for the disk.
+const LOG_BACKLOG_BYTES: RangeInclusive<u64> = 4 << 20..=64 << 20;
+const BUDGET_PER_LOG_BACKLOG_BYTE: u64 = 128;
+/// The unfinished blocks of its logs, in a small guest. In a large one they take under 90 bytes for each page of the first parity,
+/// which has no use for its 128 in the tables.
+const LOG_TAIL_BYTES: u64 = 12 << 20;
 /// The kernel's page tables and sockets, and the rest of the system.
 const LEAST_HOST_BYTES: u64 = 32 << 20;
 const BUDGET_PER_HOST_BYTE: u64 = 128;
@@ -57,6 +65,7 @@ pub struct Overhead {
     pub scout_bytes: u64,
     pub output_bytes: u64,
     pub lane_bytes: u64,
+    pub log_bytes: u64,
     /// This is not part of the node's resident size.
     pub host_bytes: u64,
 }
@@ -84,6 +93,7 @@ impl Overhead {
             scout_bytes: (scouts * SCOUT_BYTES).max(scouts * SCOUT_PAGE_BYTES + trails * TRAIL_BYTES),
             output_bytes: output_window_bytes(budget_bytes as usize) as u64 * BYTES_PER_OUTPUT_WINDOW_BYTE,
             lane_bytes: lane_bytes(budget_bytes),
+            log_bytes: LOG_TAIL_BYTES + log_backlog_bytes(budget_bytes),
             host_bytes: LEAST_HOST_BYTES + budget_bytes / BUDGET_PER_HOST_BYTE,
         }
     }
@@ -99,6 +109,7 @@ impl Overhead {
             + self.scout_bytes
             + self.output_bytes
             + self.lane_bytes
+            + self.log_bytes
     }
 
     /// What its server needs beside the budget.
@@ -110,6 +121,11 @@ impl Overhead {
 /// What a node's lanes may keep outside its pool.
 pub fn lane_bytes(budget_bytes: u64) -> u64 {
     LEAST_LANE_BYTES.max(budget_bytes / BUDGET_PER_LANE_BYTE)
+}
+
+/// How much of a second parity may be on its way to a node's disk.
+pub fn log_backlog_bytes(budget_bytes: u64) -> u64 {
+    (budget_bytes / BUDGET_PER_LOG_BACKLOG_BYTE).clamp(*LOG_BACKLOG_BYTES.start(), *LOG_BACKLOG_BYTES.end())
 }
 
 /// The largest budget that fits on a server with its overhead, for a guest with eight vCPUs to each of its cores.

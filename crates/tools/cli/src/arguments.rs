@@ -476,7 +476,7 @@ impl From<Run> for RunOptions {
             nodes,
             node_disk: run.node_disk,
             protect: !run.no_protect,
-            tolerance: run.survival.tolerance(),
+            protection: run.survival.protection(),
             interpret: run.interpret,
             request: spanvm_job::Request {
                 command,

@@ -82,7 +82,7 @@ impl Plan {
             node_memory,
             node_disk,
             protect,
-            tolerance: self.survival.tolerance(),
+            protection: self.survival.protection(),
         };
         let Self {
             image, disk, input_paths: inputs, inputs: more_inputs, scratch, results, server_disk, ..

@@ -1,18 +1,21 @@
 //! The flags that say how many losses a guest should survive.
 
 use clap::{Args, value_parser};
-use spanvm_client::Tolerance;
+use spanvm_client::{Parities, Protection};
 
 #[derive(Args, Clone, Copy, Debug)]
 pub struct Survival {
-    /// Survive the loss of any two nodes, not only of one, which takes five nodes and RAM for a second parity
+    /// Refuse to run without a second parity, which by default is kept wherever it fits
     #[arg(long, conflicts_with = "no_protect")]
     second_parity: bool,
+    /// Keep one parity, and so survive only one loss at a time
+    #[arg(long, conflicts_with_all = ["no_protect", "second_parity", "evict_after"])]
+    one_parity: bool,
     /// How long two silent nodes freeze the guest before the rest go on without them [default: never]
-    #[arg(long, value_name = "SECONDS|never", value_parser = value_parser!(Patience), requires = "second_parity")]
+    #[arg(long, value_name = "SECONDS|never", value_parser = value_parser!(Patience), conflicts_with = "no_protect")]
     evict_after: Option<Patience>,
     /// Let output leave although one more loss would take the state behind it
-    #[arg(long, requires = "second_parity")]
+    #[arg(long, conflicts_with = "no_protect")]
     unprotected_output: bool,
 }
 
@@ -21,13 +24,17 @@ pub struct Survival {
 struct Patience(Option<u32>);
 
 impl Survival {
-    pub fn tolerance(self) -> Tolerance {
-        let Self { second_parity, evict_after, unprotected_output } = self;
-        let evict_after_s = evict_after.and_then(|patience| patience.0);
-        if second_parity {
-            Tolerance::TwoLosses { evict_after_s, unprotected_output }
-        } else {
-            Tolerance::OneLoss
+    pub fn protection(self) -> Protection {
+        let Self { second_parity, one_parity, evict_after, unprotected_output } = self;
+        let parities = match (second_parity, one_parity) {
+            (true, _) => Parities::Two,
+            (_, true) => Parities::One,
+            _ => Parities::AsManyAsFit,
+        };
+        Protection {
+            parities,
+            evict_after_s: evict_after.and_then(|patience| patience.0),
+            unprotected_output,
         }
     }
 }

@@ -246,7 +246,7 @@ pub enum Error {
     NotAMember(NodeName),
     #[error("cannot evict node {node}: {reason}")]
     EvictionRefused { node: NodeId, reason: &'static str },
-    #[error("the guest cannot survive two losses: {0}")]
+    #[error("the guest cannot have a second parity: {0}")]
     NoSecondParity(&'static str),
     #[error("cannot drain node {node}: {reason}")]
     DrainRefused { node: NodeId, reason: String },

@@ -12,13 +12,14 @@ use spanvm_board::boot::Boot;
 use spanvm_capacity::{Bytes, FolderNeeds};
 use spanvm_control::{Plan, Request, Roster};
 use spanvm_disk::{Extents, RunId};
-use spanvm_membership::{Member, Shape, View, layout_of, place, place_replicas};
+use spanvm_membership::{Member, Shape, View, layout_of, place_replicas};
 use spanvm_units::{NodeId, PAGE_BYTES, PageNumber, REPLICAS};
 
 use crate::evidence::Origin;
 use crate::fanout::try_fan_out;
 use crate::machine::Machine;
-use crate::plan::{allows_hub, check_tolerance};
+use crate::plan::allows_hub;
+use crate::protection::{has_slack, has_slack_here};
 use crate::recruit::Recruit;
 use crate::state::{Run, Stage};
 use crate::watch::progress::{self, Step};
@@ -29,7 +30,7 @@ pub(crate) struct Launch {
     pub machine: Machine,
     pub addresses: Vec<SocketAddr>,
     pub protect: bool,
-    pub tolerance: spanvm_units::Tolerance,
+    pub protection: crate::Protection,
     pub interpret: bool,
     pub node_disk: Option<Size>,
 }
@@ -44,8 +45,11 @@ impl Launch {
         let mut recruits = try_fan_out(&self.addresses, |&address| {
             Recruit::meet(address, &keys, run).inspect(|_| progress::advance(Step::Meeting, |met| met + 1))
         })?;
-        let mut view = self.place(recruits.iter().map(|recruit| recruit.member).collect())?;
-        let roomy = self.find_room(&view, &mut recruits, run.is_local())?;
+        let folders = try_fan_out(&mut recruits, |it| {
+            it.free_bytes().map(|free| (it.member, free.unwrap_or(u64::MAX)))
+        })?;
+        let mut view = self.place(&folders, run.is_local())?;
+        let roomy = self.find_room(&view, &folders, run.is_local());
         place_replicas(&mut view, |node| roomy.contains(&node));
         let boot = self.machine.boot(&view)?;
         state.save_roster(&Roster::from(&view))?;
@@ -63,7 +67,9 @@ impl Launch {
         Ok(Loaded(recruits))
     }
 
-    fn place(&self, members: Vec<Member>) -> Result<View, Error> {
+    /// `folders` has each member with the bytes that are free in its folder.
+    fn place(&self, folders: &[(Member, u64)], is_local: bool) -> Result<View, Error> {
+        let members = Vec::from_iter(folders.iter().map(|&(member, _)| member));
         let is_repeat = |&(rank, member): &(usize, &Member)| members[..rank].contains(member);
         if let Some((_, member)) = members.iter().enumerate().find(is_repeat) {
             return Err(Error::NamedTwice(member.address));
@@ -71,25 +77,24 @@ impl Launch {
         let board = &self.machine.board;
         let shape =
             Shape::new(board.vcpus as u16, Size(board.ram_bytes).pages(), members.len(), self.protect);
-        let shape = Shape {
-            interpret: self.interpret,
-            allows_hub: allows_hub()?,
-            tolerance: self.tolerance,
-            ..shape
-        };
-        place(shape, members, self.node_disk.map(Size::pages))
-            .map_err(Error::DoesNotFit)
-            .and_then(check_tolerance)
+        let shape = Shape { interpret: self.interpret, allows_hub: allows_hub()?, ..shape };
+        let replica_bytes = self.machine.replica_bytes;
+        self.protection.first_view(shape, &members, self.node_disk, |view| match is_local {
+            true => has_slack_here(view, replica_bytes, folders[0].1),
+            false => {
+                view.rooms().zip(folders).all(|((_, room), &(_, free))| has_slack(room, replica_bytes, free))
+            }
+        })
     }
 
     /// The first few nodes whose folders have room for a replica, beside their files of memory. Local nodes share theirs.
-    fn find_room(&self, view: &View, recruits: &mut [Recruit], is_local: bool) -> Result<Vec<NodeId>, Error> {
+    fn find_room(&self, view: &View, folders: &[(Member, u64)], is_local: bool) -> Vec<NodeId> {
         let rooms = BTreeMap::from_iter(view.rooms());
         let all_file_pages: u64 = rooms.values().map(|room| room.most_file_pages()).sum();
         let most = if view.shape.protect { REPLICAS } else { 1 };
         let (mut roomy, mut cramped) = (Vec::new(), None);
-        for (member, free) in try_fan_out(recruits, |it| it.free_bytes().map(|free| (it.member, free)))? {
-            let (room, free) = (&rooms[&member.id], free.unwrap_or(u64::MAX));
+        for &(member, free) in folders {
+            let room = &rooms[&member.id];
             let (file_pages, copies) = match is_local {
                 true => (all_file_pages, roomy.len() as u64 + 1),
                 false => (room.most_file_pages(), 1),
@@ -97,7 +102,7 @@ impl Launch {
             let mut needs = FolderNeeds {
                 replica_bytes: self.machine.replica_bytes.saturating_mul(copies),
                 spill_bytes: file_pages * PAGE_BYTES as u64,
-                snapshot_bytes: (room.home_pages + room.parity_pages) * PAGE_BYTES as u64,
+                snapshot_bytes: room.snapshot_pages() * PAGE_BYTES as u64,
             };
             if roomy.len() < most && free >= needs.to_run() {
                 roomy.push(member.id);
@@ -114,7 +119,7 @@ impl Launch {
                 "the folder of the node at {address} lacks {lacking} for a snapshot of all the guest's memory, so a suspension may fail; see `spanvm plan`"
             ));
         }
-        Ok(roomy)
+        roomy
     }
 
     fn plan(&self, run: RunId, origin: String, view: View, boot: &Boot) -> Plan {

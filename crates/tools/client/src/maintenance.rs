@@ -82,6 +82,12 @@ pub fn evict(subject: &Subject, names: &[NodeName]) -> Result<(), Error> {
             .ok_or(Error::NotAMember(*name))
     };
     let nodes = names.iter().map(find).collect::<Result<Vec<_>, _>>()?;
+    let surplus =
+        std::collections::BTreeSet::from_iter(&nodes).into_iter().nth(status.roster.vital_members() - 1);
+    if let Some(&node) = surplus.or(nodes.first().filter(|_| status.roster.assignments.len() <= 2)) {
+        let reason = "the guest cannot go on without so many: a majority must be left, with a parity for each node that is not";
+        return Err(Error::EvictionRefused { node, reason });
+    }
     let (first_epoch, mut wait) = (status.epoch, Wait::begin());
     while let Some(&node) = nodes.iter().find(|&&node| status.roster.member(node).is_some()) {
         // The first two commits may be of epochs that the node had staged before it went.

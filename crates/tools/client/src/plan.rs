@@ -8,13 +8,14 @@ use std::net::Ipv4Addr;
 
 use serde::Serialize;
 use spanvm_capacity::{Bytes, Overhead};
-use spanvm_membership::{Aftermath, Layout, Member, Shape, View, aftermath_of, layout_of, place};
+use spanvm_membership::{Aftermath, Layout, Member, Shape, View, aftermath_of, layout_of};
 use spanvm_policy::{Heuristic, Switches};
-use spanvm_units::{MIN_MEMBERS_FOR_TWO_LOSSES, NodeId, PAGE_BYTES, Tolerance};
+use spanvm_units::{LOG_PAGES_PER_PARITY_PAGE, NodeId, PAGE_BYTES};
 
 use crate::machine::{check_linux_can_use, check_size};
+use crate::protection::has_slack;
 use crate::storage::Storage;
-use crate::{Error, Size, StorageOptions};
+use crate::{Error, Protection, Size, StorageOptions};
 
 const MOST_MORE_NODES: usize = 8;
 
@@ -34,7 +35,7 @@ pub struct PlanOptions {
     /// Whether the guest is protected, if it has nodes enough.
     pub protect: bool,
     /// How many losses it should then survive.
-    pub tolerance: Tolerance,
+    pub protection: Protection,
 }
 
 /// The answer, which is displayed for people and serialized for scripts.
@@ -91,6 +92,8 @@ struct Fullest {
     in_ram_bytes: u64,
     on_disk_bytes: u64,
     working_bytes: u64,
+    /// The most that the logs of a second parity take of one disk.
+    parity_log_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -118,13 +121,21 @@ pub fn plan(
     check_size(options.vcpus, options.memory)?;
     check_linux_can_use(options.vcpus)?;
     let server = Server { available_bytes: server_memory.map(|size| size.0), ..Server::of(options, cores) };
-    let view = options.first_view();
+    let replica_bytes = Storage::of(files, 0, 0)?.replica_bytes();
+    let view = options.first_view(|view| {
+        files
+            .server_disk
+            .is_none_or(|free| view.rooms().all(|(_, room)| has_slack(room, replica_bytes, free.0)))
+    });
     let start = view.as_ref().ok().map(|view| Fullest::from(layout_of(view)));
     let aftermath = view.as_ref().ok().and_then(aftermath_of);
-    let after_loss = aftermath.map(|aftermath| Loss::new(aftermath, link_gbit_s, options.tolerance));
+    let after_loss =
+        aftermath.map(|aftermath| Loss::new(aftermath, link_gbit_s, start.is_some_and(|it| it.parities > 1)));
     let spill_bytes = after_loss.map(|loss| loss.free_disk_bytes).or(start.map(|start| start.on_disk_bytes));
     let fullest = start.into_iter().chain(after_loss.map(|loss| loss.fullest));
-    let snapshot_bytes = fullest.map(|node| node.guest_bytes + node.parity_bytes).max();
+    let snapshot_bytes = fullest
+        .map(|node| node.guest_bytes + node.parity_bytes + node.parity_log_bytes / LOG_PAGES_PER_PARITY_PAGE)
+        .max();
     let storage = Storage::of(files, spill_bytes.unwrap_or(0), snapshot_bytes.unwrap_or(0))?;
     Ok(Forecast {
         fits_protected_in_ram: start.is_some_and(|start| start.protected && start.on_disk_bytes == 0),
@@ -166,10 +177,10 @@ impl Remedy {
 
 impl PlanOptions {
     fn stays_in_ram(self) -> bool {
-        Self { node_disk: Some(Size(0)), ..self }.first_view().is_ok()
+        self.first_view(|_| true).is_ok_and(|view| view.shape.disk_pages == 0)
     }
 
-    pub(crate) fn first_view(&self) -> Result<View, Error> {
+    pub(crate) fn first_view(&self, has_slack: impl Fn(&View) -> bool) -> Result<View, Error> {
         let (address, budget_pages) = ((Ipv4Addr::UNSPECIFIED, 0).into(), self.node_memory.pages());
         let members = (1..=self.nodes as u32).map(|id| Member {
             id: NodeId(id),
@@ -180,23 +191,8 @@ impl PlanOptions {
             file_system: 0,
         });
         let shape = Shape::new(self.vcpus as u16, self.memory.pages(), self.nodes, self.protect);
-        let shape = Shape { allows_hub: allows_hub()?, tolerance: self.tolerance, ..shape };
-        place(shape, members.collect(), self.node_disk.map(Size::pages))
-            .map_err(Error::DoesNotFit)
-            .and_then(check_tolerance)
-    }
-}
-
-/// Refuses a first view that survives fewer losses than the user has asked for.
-pub(crate) fn check_tolerance(view: View) -> Result<View, Error> {
-    match view.members.len() {
-        _ if view.shape.tolerance == Tolerance::OneLoss || layout_of(&view).survives == 2 => Ok(view),
-        ..MIN_MEMBERS_FOR_TWO_LOSSES => {
-            Err(Error::NoSecondParity("that takes five nodes, so that a majority is left"))
-        }
-        _ => Err(Error::NoSecondParity(
-            "a second parity does not fit in RAM: add nodes, or raise --node-memory",
-        )),
+        let shape = Shape { allows_hub: allows_hub()?, ..shape };
+        self.protection.first_view(shape, &Vec::from_iter(members), self.node_disk, has_slack)
     }
 }
 
@@ -210,7 +206,9 @@ fn bytes(pages: u64) -> u64 {
 }
 
 impl From<Layout> for Fullest {
-    fn from(Layout { nodes, vcpus, stripe_width, protected, parities, survives, room }: Layout) -> Self {
+    fn from(
+        Layout { nodes, vcpus, stripe_width, protected, parities, survives, room, log_pages, .. }: Layout,
+    ) -> Self {
         Self {
             nodes,
             protected,
@@ -223,16 +221,17 @@ impl From<Layout> for Fullest {
             in_ram_bytes: bytes(room.ram_pages()),
             on_disk_bytes: bytes(room.file_pages),
             working_bytes: bytes(room.working_pages),
+            parity_log_bytes: bytes(log_pages),
         }
     }
 }
 
 impl Loss {
-    fn new(aftermath: Aftermath, link_gbit_s: f64, tolerance: Tolerance) -> Self {
+    fn new(aftermath: Aftermath, link_gbit_s: f64, has_two_parities: bool) -> Self {
         let traffic_bytes = bytes(aftermath.traffic_pages);
         Self {
             fullest: aftermath.layout.into(),
-            is_repair_protected: tolerance.losses() > 1,
+            is_repair_protected: has_two_parities && aftermath.layout.protected,
             traffic_bytes,
             link_gbit_s,
             rebuild_seconds: traffic_bytes as f64 * 8.0 / (link_gbit_s * 1e9),
@@ -242,7 +241,7 @@ impl Loss {
 }
 
 impl Fullest {
-    fn rows(&self) -> [(&'static str, String); 10] {
+    fn rows(&self) -> [(&'static str, String); 11] {
         let stripes = match self.stripe_width {
             0 => "none".into(),
             1 if self.parities == 1 => "mirrors".into(),
@@ -259,6 +258,7 @@ impl Fullest {
             ("  of those two, in RAM", Bytes(self.in_ram_bytes).to_string()),
             ("  and on local disk", Bytes(self.on_disk_bytes).to_string()),
             ("  RAM for copies and undo", Bytes(self.working_bytes).to_string()),
+            ("  disk for a second parity", Bytes(self.parity_log_bytes).to_string()),
         ]
     }
 
@@ -324,6 +324,7 @@ impl fmt::Display for Server {
             ("scouts", overhead.scout_bytes),
             ("output that is held", overhead.output_bytes),
             ("messages in flight", overhead.lane_bytes),
+            ("parity on its way out", overhead.log_bytes),
             ("translated code", overhead.code_bytes),
             ("the program", overhead.program_bytes),
             ("the host", overhead.host_bytes),

@@ -44,7 +44,7 @@ pub struct RunOptions {
     /// Whether it is protected, if it has nodes enough.
     pub protect: bool,
     /// How many losses it should then survive.
-    pub tolerance: spanvm_units::Tolerance,
+    pub protection: crate::Protection,
     /// Whether its code is only interpreted.
     pub interpret: bool,
     /// What it is given, and what it runs. With no command, stdin and stdout are its console.
@@ -100,11 +100,11 @@ pub fn run(options: &RunOptions) -> Result<u8, Error> {
     list::register(&state, &run);
     match set_up(&mut client, &run, options, &machine) {
         Ok((follower, addresses)) => {
-            let &RunOptions { protect, tolerance, interpret, node_disk, .. } = options;
+            let &RunOptions { protect, protection, interpret, node_disk, .. } = options;
             client.attend(
                 &run,
                 follower,
-                Some(Launch { machine, addresses, protect, tolerance, interpret, node_disk }),
+                Some(Launch { machine, addresses, protect, protection, interpret, node_disk }),
             )
         }
         Err(error) => ending::fail(&state, &mut client.nodes, error),
@@ -202,12 +202,19 @@ impl RunOptions {
     /// Checks that local nodes would have what they need. A server checks for itself when it is loaded.
     fn check_this_machine(&self, folder: &Path, machine: &Machine) -> Result<(), Error> {
         let NodeOptions::Local { count: nodes, memory: cap, .. } = self.nodes else { return Ok(()) };
-        let (MachineOptions { vcpus, memory, .. }, &Self { node_disk, protect, tolerance, .. }) =
+        let (MachineOptions { vcpus, memory, .. }, &Self { node_disk, protect, protection, .. }) =
             (&self.machine, self);
         let node_memory = cap.unwrap_or(generous(*memory));
-        let plan =
-            PlanOptions { vcpus: *vcpus, memory: *memory, nodes, node_memory, node_disk, protect, tolerance };
-        let view = cap.map(|_| plan.first_view()).transpose()?;
+        let plan = PlanOptions {
+            vcpus: *vcpus,
+            memory: *memory,
+            nodes,
+            node_memory,
+            node_disk,
+            protect,
+            protection,
+        };
+        let view = cap.map(|_| plan.first_view(|_| false)).transpose()?;
         let shape = Shape::new(*vcpus as u16, memory.pages(), nodes, protect);
         let needs = Needs {
             shape,

@@ -101,6 +101,10 @@ impl Storage {
         })
     }
 
+    pub fn replica_bytes(&self) -> u64 {
+        self.root_disk_bytes.saturating_add(self.data_disk_bytes)
+    }
+
     pub fn fits(&self) -> bool {
         !self.image_is_too_small && !self.folder_is_too_small
     }

@@ -10,7 +10,7 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
-/// The file for a pool's frames beyond its budget.
+/// A file for what a pool has beyond its budget: frames, or logs.
 pub struct SpillFile {
     file: File,
     /// The file has every block before this offset, although it may be shorter.
@@ -18,7 +18,7 @@ pub struct SpillFile {
 }
 
 impl SpillFile {
-    pub(super) fn new(file: File) -> Self {
+    pub(crate) fn new(file: File) -> Self {
         Self { file, allocated_bytes: AtomicU64::new(0) }
     }
 
@@ -50,7 +50,7 @@ impl SpillFile {
         Ok(())
     }
 
-    pub(super) fn as_file(&self) -> &File {
+    pub(crate) fn as_file(&self) -> &File {
         &self.file
     }
 

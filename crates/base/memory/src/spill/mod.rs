@@ -25,6 +25,7 @@ use crate::bank::Bank;
 use crate::region::Region;
 pub use file::SpillFile;
 use pager::Pager;
+pub(crate) use pager::checksum_of;
 
 /// It grows by an eighth at a time, and by at least this much.
 const STEP_PAGES: usize = 4096;
@@ -47,6 +48,12 @@ pub enum SpillError {
     /// A page has come back with other bytes than were written.
     #[error("page {0} of the spill file is damaged: it does not match its checksum")]
     Damaged(usize),
+    /// A log that is needed could not be read back.
+    #[error("the second parity cannot be read: {0}")]
+    ReadLog(io::Error),
+    /// It has come back with other bytes than were written, or lacks some.
+    #[error("the second parity is damaged: {0}")]
+    DamagedLog(io::Error),
     /// The host has refused to map or to protect a page.
     #[error("a page of the spill file cannot be kept in memory: {0}")]
     Map(io::Error),
@@ -81,14 +88,17 @@ impl Failures {
     }
 
     /// Repeats an attempt until it succeeds, or else stops.
-    fn outlast<T>(&self, mut attempt: impl FnMut() -> Result<T, SpillError>) -> T {
+    pub fn outlast<T>(&self, mut attempt: impl FnMut() -> Result<T, SpillError>) -> T {
         let mut has_failed = false;
         loop {
             match attempt() {
                 Ok(done) => return done,
-                Err(error @ (SpillError::Grow(_) | SpillError::Read(..) | SpillError::Write(..)))
-                    if self.are_waited_out.load(Relaxed) =>
-                {
+                Err(
+                    error @ (SpillError::Grow(_)
+                    | SpillError::Read(..)
+                    | SpillError::Write(..)
+                    | SpillError::ReadLog(_)),
+                ) if self.are_waited_out.load(Relaxed) => {
                     if !std::mem::replace(&mut has_failed, true) {
                         tracing::warn!("this node waits for its disk to be mended, because {error}");
                     }

@@ -336,7 +336,7 @@ impl Slot {
 }
 
 /// A CRC would not do: all pages that hold their own CRC have the same one, so an outdated page could pass.
-fn checksum_of(bytes: &[u8]) -> u32 {
+pub(crate) fn checksum_of(bytes: &[u8]) -> u32 {
     xxhash_rust::xxh3::xxh3_64(bytes) as u32
 }
 

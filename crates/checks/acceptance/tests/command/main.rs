@@ -27,6 +27,7 @@ mod members;
 mod mistakes;
 mod network;
 mod old_folder;
+mod parities;
 mod privacy;
 mod profile;
 mod programs;

@@ -194,13 +194,13 @@ fn two_nodes_count_as_gone_once_new_processes_have_their_addresses() {
 }
 
 #[test]
-fn second_parity_is_refused_where_two_losses_could_not_be_survived() {
+fn second_parity_is_refused_where_it_cannot_be_kept() {
     let sandbox = Sandbox::new();
-    refused(&sandbox, &mut toy(&sandbox, "--nodes 4 --second-parity", ENDLESS), "five nodes");
+    refused(&sandbox, &mut toy(&sandbox, "--nodes 2 --second-parity", ENDLESS), "three nodes");
     refused(
         &sandbox,
-        &mut toy(&sandbox, "--nodes 5 --node-memory 22M --second-parity", ENDLESS),
-        "does not fit in RAM",
+        &mut toy(&sandbox, "--nodes 5 --node-memory 22M --node-disk 0 --second-parity", ENDLESS),
+        "does not fit",
     );
 }
 

@@ -13,7 +13,7 @@ use crate::{LIMIT, linux, pid, protected_on, refused, succeed, toy};
 
 const GIB: u64 = 1 << 30;
 
-fn plan(sandbox: &Sandbox, flags: &str) -> (Option<i32>, Value) {
+pub fn plan(sandbox: &Sandbox, flags: &str) -> (Option<i32>, Value) {
     let mut command = Command::new(program("spanvm"));
     let finished = sandbox.start(command.args(["plan", "--json"]).args(flags.split(' '))).finish(LIMIT);
     (finished.code, serde_json::from_str(&finished.stdout).unwrap_or_else(|_| panic!("{finished}")))
@@ -26,7 +26,7 @@ fn the_full_size_guest_needs_ten_servers_to_stay_in_ram() {
         plan(&sandbox, &format!("--cpus 384 --memory 1536G --node-memory 184G --nodes {nodes}{more}"))
     };
     let (code, ten) = on(10, "");
-    assert!(code == Some(0) && ten["start"]["in_ram_bytes"] == 172 * GIB, "{ten}");
+    assert!(code == Some(0) && ten["start"]["in_ram_bytes"] == 174 * GIB, "{ten}");
     assert!(ten["after_loss"]["nodes"] == 9 && ten["after_loss"]["on_disk_bytes"] != 0, "{ten}");
     for nodes in [8, 9] {
         let (code, plan) = on(nodes, "");
@@ -65,8 +65,13 @@ fn run_refuses_what_plan_refuses_in_the_same_words() {
 
 /// The file in which a node keeps what is beyond its budget.
 fn spill_file(node: &Value) -> PathBuf {
+    nameless_file(node, "spill")
+}
+
+pub fn nameless_file(node: &Value, name: &str) -> PathBuf {
+    let name = format!("{name} (deleted)");
     let open = fs::read_dir(format!("/proc/{}/fd", pid(node))).unwrap().map(|entry| entry.unwrap().path());
-    let mut spill = open.filter(|fd| fs::read_link(fd).is_ok_and(|file| file.ends_with("spill (deleted)")));
+    let mut spill = open.filter(|fd| fs::read_link(fd).is_ok_and(|file| file.ends_with(&name)));
     spill.next().unwrap()
 }
 

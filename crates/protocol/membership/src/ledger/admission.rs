@@ -74,7 +74,10 @@ impl Ledger {
     }
 
     pub fn can_excuse(&self, node: NodeId) -> bool {
-        self.admission.excused.is_none() && !self.commits.exposed && self.can_spare(&[node])
+        self.admission.excused.is_none()
+            && !self.commits.exposed
+            && (self.is_redundant() || self.commits.view.member(node).is_none())
+            && self.can_spare(&[node])
     }
 
     pub(super) fn depart(&mut self, node: NodeId, departure: Departure, changes: &mut Vec<Change>) {

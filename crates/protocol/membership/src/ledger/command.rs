@@ -36,6 +36,8 @@ pub(crate) enum Command {
     Disk { view: ViewId, node: NodeId, news: DiskNews },
     /// A member holds the room that the view counts on, or cannot get it.
     Claim { view: ViewId, node: NodeId, is_met: bool },
+    /// A member has lost some of the parity on its disk.
+    SecondParityLost { view: ViewId, node: NodeId },
 }
 
 /// What a command did.
@@ -52,6 +54,7 @@ pub(crate) enum Change {
     RoomNoted,
     ClaimsMet,
     ClaimFailed,
+    ParityGivenUp,
     SuspensionAdvanced,
     DiskNoted,
     /// This node has been sent the whole ledger.

@@ -9,6 +9,7 @@ mod command;
 mod commits;
 mod disks;
 mod drain;
+mod parities;
 mod snapshots;
 mod survival;
 mod views;
@@ -118,6 +119,11 @@ impl Ledger {
             Command::Claim { view, node, is_met } if view == self.view.id => {
                 self.note_claim(node, is_met, changes)
             }
+            Command::SecondParityLost { view, node }
+                if view == self.view.id && self.relies_on_second_parity_of(node) =>
+            {
+                self.give_up_second_parities(node, changes);
+            }
             Command::Gone(node) if self.view.member(node).is_some() => {
                 self.admission.gone.insert(node);
                 changes.push(Change::GoneNoted);
@@ -150,7 +156,7 @@ impl Ledger {
         changes.push(Change::Committed(epoch));
         if staged.whole && !self.commits.whole {
             self.commits.whole = true;
-            changes.push(Change::Repaired);
+            changes.extend(self.has_retired_degraded().then_some(Change::Repaired));
             self.review();
         } else if staged.quiesced && self.quiescing {
             self.enter_due_view(changes);

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use spanvm_units::{
-    Epoch, MIN_COPIES, MIN_MEMBERS_FOR_TWO_LOSSES, MIN_PROTECTED_MEMBERS, NodeId, SlabId, Stripe, Tolerance,
+    Epoch, MIN_COPIES, MIN_MEMBERS_FOR_TWO_LOSSES, MIN_PROTECTED_MEMBERS, NodeId, SlabId, Stripe,
 };
 
 use super::Ledger;
+use crate::event::Gate;
 
 impl Ledger {
     /// Whether the guest would survive the loss of any one member.
@@ -19,9 +20,9 @@ impl Ledger {
     /// A planned view never drops a node with the last commit's checkpoints, so only a failover exposes them.
     /// Until a commit with three members, the log may have too few voters.
     pub fn is_memory_protected(&self) -> bool {
-        let is_covered = || match self.is_redundant() {
-            true => self.view.covers_all(self.stripes_relied_on()),
-            false => self.spare_parities(&[]) > Some(0),
+        let is_covered = || {
+            self.is_redundant() && self.view.covers_all(self.stripes_relied_on())
+                || self.spare_parities(&[]) > Some(0)
         };
         !self.commits.exposed && self.can_fail_over() && is_covered()
     }
@@ -30,6 +31,27 @@ impl Ledger {
     pub fn can_afford_false_eviction(&self) -> bool {
         let is_busy = self.unsettled || self.quiescing || self.view.is_held() || self.replicas.is_refilling;
         self.is_protected() && self.is_redundant() && !is_busy && self.planner.bad_disks.is_empty()
+    }
+
+    /// Whether committed output may leave.
+    ///
+    /// A guest that is down to two members cannot go on without either, whatever they hold. It speaks all the same, and does not
+    /// fall silent because a third has come.
+    pub fn gate(&self) -> Gate {
+        let has_copies = self.replicas.current.iter().filter(|replica| replica.seeded).count() >= MIN_COPIES;
+        let is_a_pair = self.view.members.len().min(self.commits.view.members.len()) < MIN_PROTECTED_MEMBERS;
+        if self.view.shape.tolerance.unprotected_output
+            || is_a_pair
+            || has_copies && self.is_memory_protected()
+        {
+            Gate::Open
+        } else if self.commits.exposed {
+            Gate::AwaitsCommit
+        } else if !self.commits.whole {
+            Gate::AwaitsRepair
+        } else {
+            Gate::Closed
+        }
     }
 
     /// Whether some parity is left unmade until there is more room.
@@ -48,15 +70,15 @@ impl Ledger {
 
     /// A guest with one parity is not meant to outlive a loss in the repair of another, and so never tries to.
     fn can_fail_over(&self) -> bool {
-        let is_ready = match self.view.shape.tolerance {
-            Tolerance::OneLoss => !self.commits.exposed && self.is_redundant(),
-            Tolerance::TwoLosses { .. } => self.commits.epoch > Epoch(0),
+        let is_ready = match self.view.shape.tolerance.second_parity {
+            None => !self.commits.exposed && self.is_redundant(),
+            Some(_) => self.commits.epoch > Epoch(0),
         };
         is_ready && self.commits.view.members.len() >= MIN_PROTECTED_MEMBERS
     }
 
     /// All but those of a move, which a failover gives up.
-    fn stripes_relied_on(&self) -> impl Iterator<Item = &Stripe> {
+    pub(super) fn stripes_relied_on(&self) -> impl Iterator<Item = &Stripe> {
         let first_new = self.planner.moving.as_ref().map(|moving| moving.first_new_stripe);
         self.view.stripes.iter().filter(move |stripe| first_new.is_none_or(|first| stripe.id < first))
     }
@@ -78,7 +100,7 @@ impl Ledger {
         }
         // A parity that is becoming a slab is not spare, and is lost along with that slab.
         let mut degraded = BTreeMap::new();
-        for parity in view.degraded.iter().filter(|_| !is_whole) {
+        for parity in self.degraded() {
             *degraded.entry(&parity.slabs).or_default() += count_left(parity.holder);
         }
         degraded.into_iter().for_each(|(slabs, parities)| cover(slabs, parities));
@@ -105,7 +127,7 @@ impl Ledger {
     }
 
     /// Whether every stripe is complete, and nothing is being rebuilt.
-    fn is_redundant(&self) -> bool {
+    pub(super) fn is_redundant(&self) -> bool {
         let view = &self.view;
         self.commits.whole
             || (self.stripes_relied_on().all(|stripe| stripe.seeded)

@@ -16,7 +16,8 @@ impl Ledger {
 
     /// The current view, as the next one finds it.
     pub(super) fn successor(&self) -> View {
-        View { replicas: self.replicas.current.clone(), ..self.view.successor(self.commits.whole) }
+        let degraded = self.degraded().into();
+        View { replicas: self.replicas.current.clone(), degraded, ..self.view.successor(self.commits.whole) }
     }
 
     /// Decides whether a planned view is due: for a move, for the replicas, or else for a suspension.
@@ -87,6 +88,7 @@ impl Ledger {
         let view = self.planner.fail_over(rest, lost, doubtful_disks);
         self.unsettled |= view.members.iter().any(|member| !self.planner.owners.contains(&member.id));
         self.unsettled |= !view.covers_all(&view.stripes);
+        self.planner.is_cramped |= view.shape.tolerance.losses() > 1 && !view.has_second_parity();
         (self.commits.exposed, self.replicas.is_refilling, self.commits.failovers) =
             (true, true, self.commits.failovers + evicted.len() as u32);
         if let Suspension::Saving(_) = self.snapshots.suspension {

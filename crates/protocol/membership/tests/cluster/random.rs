@@ -153,7 +153,7 @@ fn a_guest_of_a_few_slabs_goes_on_once_random_faults_end() {
             interpret: false,
             disk_pages: 0,
             allows_hub: true,
-            tolerance: Tolerance::OneLoss,
+            tolerance: Tolerance::ONE_LOSS,
         };
         Setup { shape, budget_pages: ram_pages + 8, ..setup }
     }));

@@ -11,12 +11,13 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use spanvm_memory::{Frame, LineBytes, PageBytes, Pool};
-use spanvm_units::{Epoch, Lane, LineNumber, NodeId, PageNumber, Shape, SlabId, StripeId};
+use spanvm_units::{Epoch, Lane, LineNumber, NodeId, PageNumber, Shape, SlabId, Stripe, StripeId, View};
 
 use self::reading::Rebuild;
+use crate::code::Factor;
 use crate::column::{Column, Grid, Shard};
 use crate::parity::Parities;
-use crate::repair::{Answer, Read, Sweep};
+use crate::repair::{Answer, Read, Sum, Sweep};
 use crate::sinks::{Sinks, Unsent};
 use crate::store::Store;
 use crate::{Changes, Excerpt, Holding, Piece, Violation};
@@ -235,18 +236,40 @@ impl HomeStore {
     pub fn excerpt(&self, holding: Holding, first_row: usize) -> Excerpt {
         let column = match holding {
             Holding::Slab(slab) => self.store.slabs.get(&slab),
-            Holding::Parity(stripe) => self.parities.sums.get(&stripe).map(|sum| &sum.column),
+            Holding::Parity(stripe) => match self.parities.sums.get(&stripe) {
+                Some(Sum { logged: Some(logged), .. }) => {
+                    return Excerpt::of_logged(holding, logged, first_row, &self.pool);
+                }
+                sum => sum.map(|sum| &sum.column),
+            },
         };
         Excerpt::of(holding, column.unwrap_or(&Column::default()), first_row)
     }
 
-    /// Takes an excerpt back, before the first view. Every parity needs one, even if it is empty.
+    /// Makes blank parities for the excerpts of a held view.
+    pub fn expect_excerpts(&mut self, held: &View) {
+        let stripes = held.stripes.iter().filter(|stripe| stripe.holders().any(|holder| holder == self.me));
+        for parity in stripes.flat_map(Stripe::parities).filter(|parity| parity.holder == self.me) {
+            self.parities.hold(&parity, Sum::blank(&parity, self.grid));
+        }
+    }
+
+    /// Takes an excerpt back, before the first view.
     pub fn load(&mut self, excerpt: &Excerpt) -> Result<(), Violation> {
-        let rows = self.grid.rows();
-        let column = match excerpt.holding {
-            Holding::Slab(slab) => self.store.slabs.entry(slab).or_default(),
-            Holding::Parity(stripe) => &mut self.parities.sums.entry(stripe).or_default().column,
-        };
-        excerpt.put_in(column, rows, &self.pool)
+        for (row, content) in excerpt.checked_rows(self.grid.rows())? {
+            match excerpt.holding {
+                Holding::Slab(slab) => {
+                    let column = Some(self.store.slabs.entry(slab).or_default());
+                    let column =
+                        column.filter(|it| it.get(*row).is_none()).ok_or(Violation::MisplacedPiece)?;
+                    content.apply(column.touch(*row, &self.pool));
+                }
+                Holding::Parity(stripe) => {
+                    let sum = self.parities.sums.get_mut(&stripe).filter(|sum| !sum.has(*row));
+                    sum.ok_or(Violation::MisplacedPiece)?.add(*row, Factor::ONE, &content.0, &self.pool);
+                }
+            }
+        }
+        Ok(())
     }
 }

@@ -7,7 +7,7 @@ use spanvm_units::{PageNumber, SlabId, StripeId};
 
 use super::{Action, HomeStore, Message};
 use crate::repair::{Answer, Phase, Purpose, Read, Source, Sum};
-use crate::{Changes, Piece, Violation, delta};
+use crate::{Changes, Piece, Violation};
 
 /// How many missed pages of a column may be asked for at once. The rest of a fault storm waits here.
 const MAX_ASKED: usize = 2;
@@ -37,7 +37,7 @@ impl HomeStore {
     /// Whether a page must be rebuilt before it is used.
     pub fn is_lost(&self, page: PageNumber) -> bool {
         let (slab, row) = self.grid.locate(page);
-        self.lost_rows(slab).is_some_and(|sum| sum.column.get(row).is_some())
+        self.lost_rows(slab).is_some_and(|sum| sum.has(row))
     }
 
     /// Rebuilds a lost page ahead of the others. [`Action::Found`] follows.
@@ -68,7 +68,7 @@ impl HomeStore {
     fn ask_for_row(&mut self, slab: SlabId, row: usize, out: &mut Vec<Action>) {
         let rebuild = self.rebuilds.get_mut(&slab).expect("the slab is being rebuilt");
         let sum = &self.parities.sums[&rebuild.stripe];
-        if sum.column.get(row).is_some() && rebuild.asked.insert(row) {
+        if sum.has(row) && rebuild.asked.insert(row) {
             let wanted = self.rebuilds[&slab].sources.iter().filter(|source| sum.wants(row, source.term));
             out.extend(wanted.map(|&source| self.read(Source { row, ..source }, Purpose::Miss, 1)));
         }
@@ -98,14 +98,14 @@ impl HomeStore {
             for (page, content) in pages {
                 let (_, row) = self.grid.locate(page);
                 if sum.wants(row, term) && !content.is_empty() {
-                    delta::apply(content, term.factor, sum.column.touch(row, &self.pool));
+                    sum.add(row, term.factor, content, &self.pool);
                 }
                 self.read_pages += 1;
             }
             for row in rows.clone() {
                 let is_paired = answer.paired.contains(&self.grid.page(slab, row));
                 if sum.wants(row, term)
-                    && let Some(frame) = sum.handle_added(row, term, is_paired)
+                    && let Some(frame) = sum.handle_added(row, term, is_paired, &self.pool)
                 {
                     let page = self.grid.page(lost.expect("only a rebuild yields a page"), row);
                     *self.store.slot(page) = Some(frame);
@@ -146,8 +146,8 @@ impl HomeStore {
     /// Some rows of a lost slab have come nearer to being pages.
     fn serve_waiters(&mut self, slab: SlabId, rows: &Range<usize>, out: &mut Vec<Action>) {
         let rebuild = self.rebuilds.get_mut(&slab).expect("the slab is being rebuilt");
-        let column = &self.parities.sums[&rebuild.stripe].column;
-        rebuild.asked.retain(|&row| column.get(row).is_some());
+        let sum = &self.parities.sums[&rebuild.stripe];
+        rebuild.asked.retain(|&row| sum.has(row));
         for (_, first, read) in Vec::from_iter(rebuild.readers.extract_if(.., |(row, ..)| rows.contains(row)))
         {
             self.answer(first, read, out);
@@ -172,7 +172,7 @@ impl HomeStore {
         let ((slab, first_row), grid) = (self.grid.locate(first), self.grid);
         let last_end = if read.purpose == Purpose::Sweep { grid.rows() } else { first_row + 1 };
         let lost = self.lost_rows(slab);
-        let is_lost = |row: &usize| lost.is_some_and(|sum| sum.column.get(*row).is_some());
+        let is_lost = |row: &usize| lost.is_some_and(|sum| sum.has(*row));
         let mut used = (first_row..last_end)
             .filter(|row| is_lost(row) || !self.store.is_untouched(grid.page(slab, *row)));
         let rows = Vec::from_iter(used.by_ref().take(read.most_pages.into()));
@@ -193,6 +193,7 @@ impl HomeStore {
             .filter_map(|&row| self.store.frame(grid.page(slab, row)))
             .for_each(|it| self.pool.expect_use(it));
         for (row, page) in rows.into_iter().map(|row| (row, grid.page(slab, row))) {
+            // Only an XOR is paired, and that is never on disk.
             if let Some(pair) = lost.and_then(|sum| sum.column.get(row)) {
                 committed.push_frame(page, pair);
                 paired.push(page);

@@ -43,7 +43,7 @@ impl HomeStore {
             let sum = before.remove(&from.stripe).expect("a slab's new home holds its parity");
             let sum = sum.into_rebuild(from, slab);
             if !lost.contains(&slab) {
-                self.store.slabs.insert(slab, sum.column);
+                self.store.slabs.insert(slab, sum.into_slab(&self.pool));
                 continue;
             }
             let if_lost = if from.code == Code::Weighted { Phase::SolvePair } else { Phase::FinishPair };
@@ -54,22 +54,24 @@ impl HomeStore {
             self.parities.hold(from, sum);
         }
 
-        let mut take_complete = |stripe: StripeId| {
-            let sum = before.remove(&stripe).or_else(|| view.resume.is_none().then(Sum::default));
+        let grid = self.grid;
+        let mut take_complete = |parity @ Parity { stripe, .. }: &Parity| {
+            let sum =
+                before.remove(stripe).or_else(|| view.resume.is_none().then(|| Sum::blank(parity, grid)));
             sum.filter(Sum::is_complete)
                 .unwrap_or_else(|| panic!("the parity of stripe {stripe} is not complete"))
         };
         self.degraded.clear();
         for parity in view.degraded.iter().filter(|parity| parity.holder == me) {
-            self.parities.hold(parity, take_complete(parity.stripe));
+            self.parities.hold(parity, take_complete(parity));
             self.degraded.push(parity.stripe);
         }
         for stripe in view.stripes.iter().filter(|stripe| stripe.holders().any(|holder| holder == me)) {
             let parity = stripe.parities().find(|parity| parity.holder == me).expect("a holder has a parity");
             if stripe.seeded {
-                self.parities.hold(&parity, take_complete(stripe.id));
+                self.parities.hold(&parity, take_complete(&parity));
             } else {
-                self.parities.hold(&parity, Sum::empty(&parity, self.grid.rows()));
+                self.parities.hold(&parity, Sum::empty(&parity, grid));
                 sources.extend(sources_of(&parity, Phase::Fill, Phase::FillFromRebuilt));
             }
         }
@@ -128,12 +130,10 @@ impl HomeStore {
     /// where it is known how far a column is in use.
     pub fn rows_left(&self) -> usize {
         let rebuilding = self.sweep.sources().filter(|source| source.phase < Phase::Fill);
-        let to_rebuild =
-            rebuilding.map(|source| self.parities.sums[&source.stripe].column.rows_from(source.row));
+        let to_rebuild = rebuilding.map(|source| self.parities.sums[&source.stripe].rows_from(source.row));
         let to_fill = self.sinks.unread().map(|(slab, row)| {
-            let columns =
-                self.store.slabs.get(&slab).into_iter().chain(self.lost_rows(slab).map(|sum| &sum.column));
-            columns.map(|column| column.rows_from(row)).max().unwrap_or(0)
+            let present = self.store.slabs.get(&slab).map(|column| column.rows_from(row));
+            present.max(self.lost_rows(slab).map(|sum| sum.rows_from(row))).unwrap_or(0)
         });
         to_rebuild.chain(to_fill).sum()
     }

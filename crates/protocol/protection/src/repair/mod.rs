@@ -17,6 +17,6 @@ mod sweep;
 mod window;
 
 pub use message::{Answer, Purpose, Read};
-pub(crate) use sum::{Sum, Term};
+pub(crate) use sum::{Place, Sum, Term};
 pub(crate) use sweep::{Phase, Source, Sweep};
 pub use window::ReadWindow;

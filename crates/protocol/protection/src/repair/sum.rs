@@ -1,14 +1,17 @@
 //! One column of a parity, and which slabs each of its rows is the sum of.
 //!
 //! A row gets its frame with the first byte that is added to it, and keeps it. So a missing frame proves that the page has
-//! been zero in every slab that the row includes.
+//! been zero in every slab that the row includes. A second parity on disk has a bit in the place of that frame, and gets its frames
+//! only as a rebuild comes to need them.
 
-use spanvm_memory::Frame;
+use spanvm_memory::{Frame, Pool};
 use spanvm_planted::planted;
-use spanvm_units::{MAX_STRIPE_WIDTH, Parity, SlabId};
+use spanvm_units::{Code, MAX_STRIPE_WIDTH, Parity, SlabId};
 
 use crate::code::Factor;
-use crate::column::Column;
+use crate::column::{Column, Grid};
+use crate::delta;
+use crate::logged_column::LoggedColumn;
 
 /// A slab's part in a parity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,9 +20,17 @@ pub(crate) struct Term {
     pub factor: Factor,
 }
 
-#[derive(Debug, Default)]
+/// Where something that is added to a row goes.
+pub(crate) enum Place<'a> {
+    Frame(Frame),
+    Log(&'a mut LoggedColumn),
+}
+
+#[derive(Debug)]
 pub(crate) struct Sum {
     pub column: Column,
+    /// The rows that are on disk, if this parity is kept there.
+    pub logged: Option<LoggedColumn>,
     goal: Goal,
     /// A bit for each of the stripe's terms.
     terms: u16,
@@ -30,10 +41,9 @@ pub(crate) struct Sum {
 /// Says of a row that one of its terms came XORed with the lost page.
 const PAIRED: u16 = 1 << MAX_STRIPE_WIDTH;
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 enum Goal {
     /// Every row includes every term.
-    #[default]
     Keep,
     /// A row includes the terms that have been read.
     Fill,
@@ -53,23 +63,69 @@ impl Term {
 }
 
 impl Sum {
-    pub fn empty(parity: &Parity, rows: usize) -> Self {
+    /// The complete parity of slabs that are all zero.
+    pub fn blank(parity: &Parity, grid: Grid) -> Self {
+        let is_logged = parity.code == Code::Weighted && grid.shape.tolerance.logs_parity();
         Self {
             column: Column::default(),
-            goal: Goal::Fill,
+            logged: is_logged.then(|| LoggedColumn::new(grid, parity.stripe.0 as usize)),
+            goal: Goal::Keep,
             terms: (1 << parity.slabs.len()) - 1,
-            read: vec![0; rows],
+            read: Vec::new(),
         }
+    }
+
+    /// A parity that includes no slab yet.
+    pub fn empty(parity: &Parity, grid: Grid) -> Self {
+        Self { goal: Goal::Fill, read: vec![0; grid.rows()], ..Self::blank(parity, grid) }
     }
 
     /// Sets out to turn a complete parity into a slab, unless an earlier view has.
     pub fn into_rebuild(self, parity: &Parity, slab: SlabId) -> Self {
         let (_, lost) = Term::all_of(parity).find(|it| it.0 == slab).expect("the parity covers the slab");
-        let (goal, rows) = (Goal::Rebuild { lost, paired: None }, self.column.rows_from(0));
+        let (goal, rows) = (Goal::Rebuild { lost, paired: None }, self.rows_from(0));
         match self.goal {
-            Goal::Keep => Self { column: self.column, goal, ..Self::empty(parity, rows) },
+            Goal::Keep => Self { goal, read: vec![0; rows], ..self },
             Goal::Rebuild { lost: earlier, .. } if earlier == lost => self,
             _ => panic!("slab {slab} would come from an incomplete parity"),
+        }
+    }
+
+    /// A mirror is its slab.
+    pub fn into_slab(mut self, pool: &Pool) -> Column {
+        if let Some(logged) = &mut self.logged {
+            (0..logged.end()).for_each(|row| logged.load(row, &mut self.column, pool));
+        }
+        self.column
+    }
+
+    /// Whether something has been added to a row.
+    pub fn has(&self, row: usize) -> bool {
+        self.column.get(row).is_some() || self.logged.as_ref().is_some_and(|logged| logged.has(row))
+    }
+
+    /// How many rows there are from `row` on, up to the last that it has.
+    pub fn rows_from(&self, row: usize) -> usize {
+        let logged_rows = self.logged.as_ref().map_or(0, |logged| logged.end().saturating_sub(row));
+        self.column.rows_from(row).max(logged_rows)
+    }
+
+    /// A rebuild appends to no log, since a log may be lost by that.
+    #[inline]
+    pub fn place(&mut self, row: usize, pool: &Pool) -> Place<'_> {
+        match (&mut self.logged, self.goal) {
+            (None, _) => {}
+            (Some(logged), Goal::Rebuild { .. }) => logged.load(row, &mut self.column, pool),
+            (Some(logged), _) => return Place::Log(logged),
+        }
+        Place::Frame(self.column.touch(row, pool))
+    }
+
+    /// Adds a multiple of a sound delta to a row.
+    pub fn add(&mut self, row: usize, factor: Factor, delta: &[u8], pool: &Pool) {
+        match self.place(row, pool) {
+            Place::Frame(frame) => delta::apply(delta, factor, frame),
+            Place::Log(logged) => logged.add_page(row, factor, delta, pool),
         }
     }
 
@@ -107,7 +163,7 @@ impl Sum {
     }
 
     /// A page that a row wanted has been added to it. Returns the lost page, if only that is left in the row.
-    pub fn handle_added(&mut self, row: usize, term: Term, is_paired: bool) -> Option<Frame> {
+    pub fn handle_added(&mut self, row: usize, term: Term, is_paired: bool, pool: &Pool) -> Option<Frame> {
         self.read[row] |= term.bit;
         let is_last = self.unread(row) == 0;
         let Goal::Rebuild { lost, paired } = &mut self.goal else { return None };
@@ -115,6 +171,7 @@ impl Sum {
             self.read[row] |= PAIRED;
             *paired = Some(lost.factor.plus(term.factor));
         }
+        self.logged.iter_mut().for_each(|logged| logged.load(row, &mut self.column, pool));
         let frame = self.column.slot(row).take_if(|_| is_last)?;
         let factor = paired.filter(|_| self.read[row] & PAIRED != 0).unwrap_or(lost.factor);
         if planted("wrong-coefficient") { factor } else { factor.inverse() }.scale(frame);
@@ -127,16 +184,14 @@ impl Sum {
         self.read = Vec::new();
         match self.goal {
             Goal::Keep | Goal::Fill => self.goal = Goal::Keep,
-            Goal::Rebuild { .. } => self.column = Column::default(),
+            Goal::Rebuild { .. } => (self.column, self.logged) = Default::default(),
         }
     }
 
     fn unread(&self, row: usize) -> u16 {
         match self.goal {
             Goal::Fill => self.terms & !self.read[row],
-            Goal::Rebuild { lost, .. } if self.column.get(row).is_some() => {
-                self.terms & !self.read[row] & !lost.bit
-            }
+            Goal::Rebuild { lost, .. } if self.has(row) => self.terms & !self.read[row] & !lost.bit,
             Goal::Keep | Goal::Rebuild { .. } => 0,
         }
     }

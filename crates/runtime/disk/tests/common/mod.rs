@@ -113,7 +113,7 @@ impl Cluster {
                 interpret: false,
                 disk_pages: 0,
                 allows_hub: true,
-                tolerance: Tolerance::OneLoss,
+                tolerance: Tolerance::ONE_LOSS,
             },
             members: self.nodes.keys().map(member).collect(),
             homes: Vec::new(),

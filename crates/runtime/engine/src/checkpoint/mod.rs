@@ -153,14 +153,6 @@ impl Checkpoints {
         self.0.lock().committed_at
     }
 
-    /// The earliest that output can have come which waits for a commit now, if commits had stopped by `failed_at`.
-    pub fn output_waits_since(&self, failed_at: Duration) -> Duration {
-        let state = self.0.lock();
-        let next_cut_at = state.pace.cut_due_at(false, Awaited::No);
-        let stopped_at = failed_at.min(state.epochs.staging().map_or(next_cut_at, |_| state.cut_at));
-        stopped_at.saturating_sub(state.pace.longest_wait()).max(state.committed_at)
-    }
-
     /// Whether this node had nothing left to seed or rebuild when it last staged.
     pub fn is_whole(&self) -> bool {
         self.0.lock().is_whole

@@ -96,8 +96,7 @@ impl Inbox {
                     tracing::warn!("view {} undoes the {work_lost:.2?} of work since epoch {epoch}", view.id);
                     self.rollback = Some(Rollback { view: view.id, epoch, work_lost });
                 }
-                let paused_at = work_lost.map(|_| guest.paused_at(self.frozen_at));
-                guest.leave(paused_at, deferred)
+                guest.leave(work_lost.is_some(), deferred)
             }
             None => Legacy::empty(cx, &view),
         };

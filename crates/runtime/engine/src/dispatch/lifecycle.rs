@@ -15,15 +15,14 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use spanvm_board::boot::Segment;
 use spanvm_board::{Board, Config};
-use spanvm_membership::{MIN_PROTECTED_MEMBERS, Room, SILENCE, View};
+use spanvm_membership::{Room, View};
 use spanvm_memory::Pool;
 use spanvm_planted::planted;
 use spanvm_policy::{Grains, Offer, Policy, Report, Tally};
-use spanvm_protection::{Hold, Pace};
+use spanvm_protection::Pace;
 use spanvm_units::{Epoch, GuestTime, Lane, NodeId, PageNumber, VcpuId};
 use spanvm_vcpu::{Part, VcpuMessage};
 
-use super::effects::DeviceWiring;
 use super::{Dispatcher, Share};
 use crate::backend::Backend;
 use crate::checkpoint::{Checkpoints, Demands, Event, Kept, Saved, SavedState};
@@ -54,8 +53,8 @@ pub(super) struct Legacy {
     memory: LastingMemory,
     checkpoints: Kept,
     policy: Policy,
-    /// If work was undone, the host time since which the guest has paused.
-    paused_at: Option<Duration>,
+    /// Whether a member was lost.
+    is_failover: bool,
 }
 
 /// What a view needs before the guest can run in it.
@@ -68,8 +67,6 @@ pub(super) struct Restoring {
     pieces: BTreeMap<Part, Vec<u8>>,
     /// Pages to request at the start.
     busiest_copies: Vec<PageNumber>,
-    /// What the devices start with.
-    hold: Option<Hold>,
     pub began_at: Duration,
 }
 
@@ -77,13 +74,12 @@ impl Legacy {
     /// That of a node that has been in no view.
     pub fn empty(cx: &Context, view: &View) -> Self {
         let (memory, policy) = (LastingMemory::empty(cx.me, &cx.pool, view), Policy::new(cx.switches));
-        Self { memory, checkpoints: Kept::default(), policy, paused_at: None }
+        Self { memory, checkpoints: Kept::default(), policy, is_failover: false }
     }
 
     /// That of a held view, read back from a snapshot.
     pub fn of(cx: &Context, Share { memory, checkpoints, .. }: Share, has_lost_member: bool) -> Self {
-        let paused_at = has_lost_member.then(|| cx.host.now());
-        Self { memory, checkpoints, policy: Policy::new(cx.switches), paused_at }
+        Self { memory, checkpoints, policy: Policy::new(cx.switches), is_failover: has_lost_member }
     }
 }
 
@@ -104,8 +100,8 @@ impl Dispatcher {
         guest.memory(|memory| segments.iter().for_each(|segment| memory.load(segment)));
         // Only one node has vCPU 0.
         let _ = guest.vcpus.install(VcpuId(0), |vcpu| vcpu.start(spec.entry, spec.device_tree));
-        guest.devices = (spec.view.devices == guest.node.id)
-            .then(|| Devices::new(&guest.node, Board::new(&spec.board), None));
+        guest.devices =
+            (spec.view.devices == guest.node.id).then(|| Devices::new(&guest.node, Board::new(&spec.board)));
         guest.start();
         guest
     }
@@ -136,7 +132,7 @@ impl Dispatcher {
     }
 
     fn new(cx: Arc<Context>, view: Arc<View>, legacy: Legacy) -> Self {
-        let Legacy { mut memory, checkpoints, mut policy, paused_at } = legacy;
+        let Legacy { mut memory, checkpoints, mut policy, is_failover } = legacy;
         let room = view.room(cx.me).expect("a node enters only its own views");
         divide(&cx.pool, &room);
         cx.host.enter_view(&view);
@@ -144,12 +140,7 @@ impl Dispatcher {
         let (now, time) = (cx.host.now(), checkpoints.time);
         let may_gather = cx.host.may_gather() && view.members.len() > 1;
         let offer = Offer::of(cx.me, cx.host.cores(), view.shape.vcpus.into()).filter(|_| may_gather);
-        policy.on_view(time, offer, paused_at.map(|_| now));
-        let can_be_protected =
-            || view.members.len() >= MIN_PROTECTED_MEMBERS && view.covers_all(&view.stripes);
-        let hold = paused_at
-            .filter(|_| can_be_protected())
-            .map(|paused_at| Hold::new(paused_at, policy.has_booted(), now));
+        policy.on_view(time, offer, is_failover.then_some(now));
         policy.placer.learn_hosts(&view);
         policy.turns.enter_view(cx.me, &view.hosts);
         let (frames, ram_pages) = (cx.pool.budget_pages(), view.shape.ram_pages as usize);
@@ -167,7 +158,6 @@ impl Dispatcher {
         let guest = Self {
             restoring: Restoring {
                 busiest_copies: memory.take_busiest_copies(),
-                hold,
                 began_at: now,
                 ..Restoring::default()
             },
@@ -211,7 +201,7 @@ impl Dispatcher {
                     board.handle_snapshot();
                     board.advance_wall_clock(self.node.cx.host.wall_clock().as_nanos() as u64, time);
                 }
-                self.devices = Some(Devices::new(&self.node, *board, self.restoring.hold))
+                self.devices = Some(Devices::new(&self.node, *board))
             }
             _ => return Err(Refused::Misplaced("the checkpoint of another part")),
         }
@@ -244,7 +234,6 @@ impl Dispatcher {
 
     /// One of them has not, so that parity is not made.
     pub fn drop_unseeded(&self) {
-        self.devices.iter().for_each(|devices| devices.doubt_protection(&self.node, &mut DeviceWiring(self)));
         self.memory(|memory| memory.drop_unseeded());
     }
 
@@ -277,20 +266,14 @@ impl Dispatcher {
         (!is_planned).then(|| stopped_at.saturating_sub(self.checkpoints.committed_at()))
     }
 
-    /// Since when the world has waited for the guest, in a view that a failure ends. The guest froze a silence after that.
-    pub(super) fn paused_at(&self, frozen_at: Option<Duration>) -> Duration {
-        self.checkpoints
-            .output_waits_since(frozen_at.unwrap_or(self.node.host_time()).saturating_sub(SILENCE))
-    }
-
     /// Ends the view, and drops every copy.
-    pub(super) fn leave(self, paused_at: Option<Duration>, deferred: &mut DeferredFree) -> Legacy {
+    pub(super) fn leave(self, is_failover: bool, deferred: &mut DeferredFree) -> Legacy {
         let (memory, mut checkpoints) = (self.memory.leave(&self.node, deferred), self.checkpoints.leave());
         deferred.free_some(&self.node.cx);
         if planted("rewound-clock") {
             checkpoints.time = GuestTime(0);
         }
-        Legacy { memory, checkpoints, policy: self.node.policy, paused_at }
+        Legacy { memory, checkpoints, policy: self.node.policy, is_failover }
     }
 }
 
@@ -320,7 +303,7 @@ impl Dispatcher {
             is_output_pressing: self
                 .devices
                 .as_ref()
-                .is_some_and(|it| it.pressing_output_waits() || it.is_holding()),
+                .is_some_and(|it| it.pressing_output_waits() || it.awaits_commits()),
             halt_waits: self.devices.as_ref().is_some_and(Devices::halt_waits),
             is_nearly_full: self.memory.is_nearly_full(&self.node),
         };
@@ -408,7 +391,6 @@ impl Dispatcher {
             relies_on_lines: self.node.policy.grains.renting.is_on(),
             is_busy_with_lines: self.node.policy.grains.calls_for_chunks(),
             is_repairing,
-            repair_pages: if is_repairing { self.memory.rows_left() as u64 } else { 0 },
             is_repair_awaited: self.devices.as_mut().is_some_and(Devices::awaits_repair),
             has_booted: self.node.policy.has_booted(),
             is_output_pressing,

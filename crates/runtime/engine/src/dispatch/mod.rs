@@ -227,13 +227,13 @@ impl Dispatcher {
         Some(devices.with_board(&self.node, &mut DeviceWiring(self), use_board))
     }
 
-    /// Lets go of output that is held, if the guest is protected again or the time is up. Most often none is.
-    pub fn review_hold(&self, membership: &Membership) {
-        if let Some(devices) =
-            self.devices.as_ref().filter(|it| it.withholds_output() && !self.is_restoring())
-        {
-            devices.review_hold(&self.node, membership, &mut DeviceWiring(self));
-        }
+    /// Lets output leave, or has it wait, as the log says. Returns whether this node has the devices, or never will in this view.
+    pub fn review_gate(&self, membership: &Membership) -> bool {
+        let Some(devices) = self.devices.as_ref().filter(|_| !self.is_restoring()) else {
+            return self.node.view.devices != self.node.id;
+        };
+        devices.set_gate(&self.node, membership.gate(), &mut DeviceWiring(self));
+        true
     }
 
     /// Ends every slice early. For a vCPU that is not running, that is its next.

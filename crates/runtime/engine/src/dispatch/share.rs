@@ -82,7 +82,11 @@ impl Share {
     pub fn new(me: NodeId, pool: Pool, held: &View) -> Self {
         let pool = Arc::new(pool);
         super::lifecycle::divide(&pool, &held.room(me).expect("the node is a member"));
-        Self { memory: LastingMemory::empty(me, &pool, held), checkpoints: Kept::default(), pool }
+        Self {
+            memory: LastingMemory::empty(me, &pool, held).expecting(held, me),
+            checkpoints: Kept::default(),
+            pool,
+        }
     }
 
     /// Takes the next record.

@@ -125,6 +125,13 @@ impl LastingMemory {
         self.stores.len()
     }
 
+    /// Prepares for the pieces of a snapshot.
+    pub fn expecting(mut self, held: &View, me: NodeId) -> Self {
+        let own = held.with_stripes_of(me);
+        self.stores.iter_mut().for_each(|store| store.expect_excerpts(&own));
+        self
+    }
+
     /// Takes a piece of a snapshot.
     pub fn load(&mut self, shard: usize, excerpt: &Excerpt) -> Result<(), Refused> {
         Ok(self

@@ -35,7 +35,7 @@ const SHAPE: Shape = Shape {
     interpret: true,
     disk_pages: 0,
     allows_hub: false,
-    tolerance: Tolerance::OneLoss,
+    tolerance: Tolerance::ONE_LOSS,
 };
 
 /// A host that only keeps what is sent, and counts the pages that change hands.

@@ -12,7 +12,7 @@ pub const SHAPE: Shape = Shape {
     interpret: false,
     disk_pages: 0,
     allows_hub: true,
-    tolerance: Tolerance::OneLoss,
+    tolerance: Tolerance::ONE_LOSS,
 };
 
 /// What a view follows from.

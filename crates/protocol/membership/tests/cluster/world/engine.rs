@@ -65,7 +65,7 @@ impl Engine {
             Event::Disconnect(node) => {
                 assert!(self.lanes.remove(&node));
             }
-            Event::Probe(_) | Event::Repaired => {}
+            Event::Probe(_) | Event::ProtectionChanged | Event::Repaired => {}
         }
     }
 

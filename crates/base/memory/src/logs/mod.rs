@@ -1,0 +1,251 @@
+//! Many append-only logs in one file, for data that is changed all the time and hardly ever read: a second parity.
+//!
+//! To append touches only RAM. One thread, the *writer*, moves whole blocks to the file, and compacts a log that has outgrown
+//! its limit. Nothing is synced, since the file does not outlive the process.
+//!
+//! A slow disk slows those who append, once the backlog is full. A disk that takes nothing more does not stop them: their logs are
+//! *lost*, as is one that is found damaged. [`LogFile::has_lost_a_log`] says so until those logs are dropped.
+
+mod blocks;
+
+use std::collections::VecDeque;
+use std::fs::File;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+use std::{fmt, io, thread};
+
+use parking_lot::{Condvar, Mutex};
+
+use self::blocks::{Block, Blocks};
+use crate::SpillFile;
+
+/// The writer is not woken for less.
+const LEAST_BATCH_BYTES: usize = 256 << 10;
+/// How long a full backlog may stand still. It is well within what a worker may take before its node counts as hung.
+const PATIENCE: Duration = Duration::from_secs(1);
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Returns few records that mean the same as many.
+pub type Compact = fn(&[u8]) -> Vec<u8>;
+
+/// The place for a node's logs. By default it has no file and no writer: all stays in RAM, and whoever appends also compacts.
+#[derive(Default)]
+pub struct LogFile {
+    blocks: Blocks,
+    most_backlog_bytes: usize,
+    backlog: Mutex<Backlog>,
+    has_grown: Condvar,
+    has_shrunk: Condvar,
+    lost_logs: AtomicUsize,
+}
+
+/// The whole blocks that wait for the writer.
+#[derive(Default)]
+struct Backlog {
+    /// A log is here once for each of its blocks.
+    logs: VecDeque<Weak<Shared>>,
+    is_stuck: bool,
+}
+
+/// One log.
+pub struct Log(Arc<Shared>);
+
+struct Shared {
+    file: Arc<LogFile>,
+    compact: Compact,
+    /// The log's first bytes. This lock is held across reads and writes of the file, and is taken before that of the tail.
+    written: Mutex<Vec<Block>>,
+    tail: Mutex<Tail>,
+}
+
+#[derive(Default)]
+struct Tail {
+    bytes: Vec<u8>,
+    /// The most that the log may take of the file.
+    limit_bytes: usize,
+    is_lost: bool,
+}
+
+impl LogFile {
+    /// Starts the writer of an empty file. It lasts as long as the process.
+    pub fn start(file: File, most_backlog_bytes: usize) -> io::Result<Arc<Self>> {
+        assert!(most_backlog_bytes >= LEAST_BATCH_BYTES, "a full backlog must wake the writer");
+        let blocks = Blocks::in_file(SpillFile::new(file));
+        let logs = Arc::new(Self { blocks, most_backlog_bytes, ..Self::default() });
+        let written = logs.clone();
+        thread::Builder::new().name("parity writer".into()).spawn(move || written.keep_writing())?;
+        Ok(logs)
+    }
+
+    /// The file, so that room can be set aside for it.
+    pub fn file(&self) -> Option<&SpillFile> {
+        self.blocks.file.as_ref()
+    }
+
+    /// Whether a log that has not been dropped lacks some of its records.
+    pub fn has_lost_a_log(&self) -> bool {
+        self.lost_logs.load(SeqCst) > 0
+    }
+
+    /// Says whether the disk takes nothing more. A writer finds that out by itself, so this is for simulated disks.
+    pub fn set_stuck(&self, is_stuck: bool) {
+        self.backlog.lock().is_stuck = is_stuck;
+    }
+
+    /// Hands the writer a block of a log, and waits while the backlog is full. Says whether the disk still takes blocks.
+    fn submit(&self, log: &Arc<Shared>) -> bool {
+        if self.blocks.file.is_none() {
+            log.write_out().expect("RAM takes every write");
+            return !self.backlog.lock().is_stuck;
+        }
+        let (mut backlog, block_bytes) = (self.backlog.lock(), self.blocks.block_bytes());
+        backlog.logs.push_back(Arc::downgrade(log));
+        if backlog.logs.len() * block_bytes >= LEAST_BATCH_BYTES {
+            self.has_grown.notify_one();
+        }
+        while backlog.logs.len() * block_bytes > self.most_backlog_bytes && !backlog.is_stuck {
+            if self.has_shrunk.wait_for(&mut backlog, PATIENCE).timed_out() && !backlog.is_stuck {
+                tracing::warn!("the disk takes no more of the second parity, so this node gives that up");
+                backlog.is_stuck = true;
+                self.has_shrunk.notify_all();
+            }
+        }
+        !backlog.is_stuck
+    }
+
+    fn keep_writing(&self) {
+        loop {
+            let mut backlog = self.backlog.lock();
+            self.has_grown.wait_while(&mut backlog, |backlog| backlog.logs.is_empty());
+            let next = backlog.logs.pop_front().expect("the backlog is not empty");
+            drop(backlog);
+            while next.upgrade().is_some_and(|log| log.write_out().is_err()) {
+                thread::sleep(RETRY_INTERVAL);
+            }
+            self.set_stuck(false);
+            self.has_shrunk.notify_all();
+        }
+    }
+}
+
+impl Log {
+    /// An empty log. All logs of a file have blocks of one size, which is a power of two.
+    pub fn new(file: &Arc<LogFile>, block_bytes: usize, compact: Compact) -> Self {
+        let is_the_size = *file.blocks.block_bytes.get_or_init(|| block_bytes) == block_bytes;
+        assert!(is_the_size && block_bytes.is_power_of_two(), "a block cannot have {block_bytes} bytes");
+        let (written, tail) = Default::default();
+        Self(Arc::new(Shared { file: file.clone(), compact, written, tail }))
+    }
+
+    /// Appends what `write` adds to a vector. The log is compacted before it takes more than `limit_bytes` of the file.
+    #[inline]
+    pub fn append(&mut self, limit_bytes: usize, write: impl FnOnce(&mut Vec<u8>)) {
+        let (mut tail, shift) = (self.0.tail.lock(), self.0.file.blocks.block_bytes().trailing_zeros());
+        if tail.is_lost {
+            return;
+        }
+        let blocks_before = tail.bytes.len() >> shift;
+        write(&mut tail.bytes);
+        tail.limit_bytes = limit_bytes;
+        let mut new_blocks = blocks_before..tail.bytes.len() >> shift;
+        drop(tail);
+        if !new_blocks.all(|_| self.0.file.submit(&self.0)) {
+            self.0.lose();
+        }
+    }
+
+    /// All of its records. A log that is lost or damaged is [`io::ErrorKind::InvalidData`].
+    pub fn read(&self) -> io::Result<Vec<u8>> {
+        let written = self.0.written.lock();
+        let mut bytes = self.0.file.blocks.read(&written)?;
+        let tail = self.0.tail.lock();
+        if tail.is_lost {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "it has been given up"));
+        }
+        bytes.extend_from_slice(&tail.bytes);
+        Ok(bytes)
+    }
+}
+
+/// The writer may keep the rest for as long as its disk hangs.
+impl Drop for Log {
+    fn drop(&mut self) {
+        let tail = std::mem::replace(&mut *self.0.tail.lock(), Tail { is_lost: true, ..Tail::default() });
+        self.0.file.lost_logs.fetch_sub(tail.is_lost.into(), SeqCst);
+    }
+}
+
+impl fmt::Debug for Log {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Log").finish_non_exhaustive()
+    }
+}
+
+impl Shared {
+    /// Moves the tail's whole blocks to the file. If that fails, the rest stay in the tail.
+    fn write_out(&self) -> io::Result<()> {
+        let (mut written, blocks) = (self.written.lock(), &self.file.blocks);
+        let (tail, block_bytes) = (self.tail.lock(), blocks.block_bytes());
+        let (tail_bytes, limit_bytes) = (tail.bytes.len(), tail.limit_bytes);
+        drop(tail);
+        if tail_bytes < block_bytes {
+            return Ok(());
+        } else if written.len() * block_bytes + tail_bytes > limit_bytes {
+            self.compact(&mut written);
+        }
+
+        let (bytes, before) = (self.tail.lock().bytes.clone(), written.len());
+        let outcome = (bytes.chunks_exact(block_bytes))
+            .try_for_each(|bytes| blocks.write(bytes).map(|block| written.push(block)));
+        // Room for the record that will end the next block, so that the tail never doubles.
+        let rest = Vec::with_capacity(block_bytes + block_bytes / 3);
+        self.replace_start_of_tail((written.len() - before) * block_bytes, rest);
+        outcome
+    }
+
+    /// Afterwards all of the log is in its tail.
+    fn compact(&self, written: &mut Vec<Block>) {
+        match self.file.blocks.read(written) {
+            Ok(mut records) => {
+                let tail = self.tail.lock();
+                records.extend_from_slice(&tail.bytes);
+                let (tail_bytes, is_lost) = (tail.bytes.len(), tail.is_lost);
+                drop(tail);
+                if !is_lost {
+                    self.replace_start_of_tail(tail_bytes, (self.compact)(&records));
+                }
+            }
+            Err(error) => {
+                if !self.file.has_lost_a_log() {
+                    tracing::warn!(
+                        "the second parity cannot be read back, so this node gives it up: {error}"
+                    );
+                }
+                self.lose();
+            }
+        }
+        self.file.blocks.free(written);
+    }
+
+    fn replace_start_of_tail(&self, bytes: usize, mut new: Vec<u8>) {
+        let mut tail = self.tail.lock();
+        if !tail.is_lost {
+            new.extend_from_slice(&tail.bytes[bytes..]);
+            tail.bytes = new;
+        }
+    }
+
+    fn lose(&self) {
+        let mut tail = self.tail.lock();
+        self.file.lost_logs.fetch_add((!tail.is_lost).into(), SeqCst);
+        *tail = Tail { is_lost: true, ..Tail::default() };
+    }
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        self.file.blocks.free(self.written.get_mut());
+    }
+}

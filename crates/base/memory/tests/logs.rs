@@ -1,0 +1,71 @@
+//! Logs in a file. A record here is a number, and a log means their sum.
+
+use std::fs::File;
+use std::io::ErrorKind;
+use std::os::unix::fs::FileExt;
+
+use spanvm_memory::{Log, LogFile};
+
+const BLOCK_BYTES: usize = 4096;
+const LIMIT_BYTES: usize = 256 * BLOCK_BYTES;
+const BACKLOG_BYTES: usize = 256 << 10;
+
+fn sum(records: &[u8]) -> u64 {
+    records.as_chunks().0.iter().map(|&record| u64::from_le_bytes(record)).sum()
+}
+
+fn compact(records: &[u8]) -> Vec<u8> {
+    sum(records).to_le_bytes().into()
+}
+
+fn append(log: &mut Log, number: u64) {
+    log.append(LIMIT_BYTES, |bytes| bytes.extend_from_slice(&number.to_le_bytes()));
+}
+
+/// In RAM, so that a busy disk cannot pass for one that hangs.
+fn quick_file() -> File {
+    tempfile::tempfile_in("/dev/shm").unwrap()
+}
+
+#[test]
+fn logs_keep_their_meaning_and_their_limit_while_the_writer_compacts_them() {
+    let file = quick_file();
+    let logs = LogFile::start(file.try_clone().unwrap(), BACKLOG_BYTES).unwrap();
+    for _ in 0..3 {
+        let mut pair = [0; 2].map(|total| (Log::new(&logs, BLOCK_BYTES, compact), total));
+        for number in 1..=1_000_000 {
+            let (log, total) = &mut pair[number as usize % 2];
+            append(log, number);
+            *total += number;
+            assert!(number % 99_991 != 0 || sum(&log.read().unwrap()) == *total);
+        }
+    }
+    assert!((1..=2 * LIMIT_BYTES as u64).contains(&file.metadata().unwrap().len()));
+    assert!(!logs.has_lost_a_log());
+}
+
+#[test]
+fn disk_that_takes_nothing_loses_the_log_and_stops_nobody() {
+    let logs =
+        LogFile::start(File::options().read(true).write(true).open("/dev/full").unwrap(), BACKLOG_BYTES)
+            .unwrap();
+    let (mut busy, mut idle) = (Log::new(&logs, BLOCK_BYTES, compact), Log::new(&logs, BLOCK_BYTES, compact));
+    (0..1000).for_each(|_| append(&mut idle, 1));
+    (0..BACKLOG_BYTES).for_each(|_| append(&mut busy, 1));
+    assert!(logs.has_lost_a_log());
+    assert_eq!((busy.read().unwrap_err().kind(), sum(&idle.read().unwrap())), (ErrorKind::InvalidData, 1000));
+    drop(busy);
+    assert!(!logs.has_lost_a_log());
+}
+
+#[test]
+fn damaged_log_is_never_read_and_is_lost_at_its_next_compaction() {
+    let file = quick_file();
+    let logs = LogFile::start(file.try_clone().unwrap(), BACKLOG_BYTES).unwrap();
+    let mut log = Log::new(&logs, BLOCK_BYTES, compact);
+    (0..2 * BACKLOG_BYTES / 8).for_each(|_| append(&mut log, 1));
+    file.write_all_at(&[2], 0).unwrap();
+    assert_eq!(log.read().unwrap_err().kind(), ErrorKind::InvalidData);
+    (0..2 * LIMIT_BYTES / 8).for_each(|_| append(&mut log, 1));
+    assert!(logs.has_lost_a_log());
+}

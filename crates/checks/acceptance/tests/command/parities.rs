@@ -1,0 +1,103 @@
+//! How many parities a guest gets, and a second one that is kept on disk.
+
+use std::fs;
+use std::io::Write;
+
+use serde_json::Value;
+use spanvm_acceptance::{Process, Sandbox, Signal, signal};
+
+use crate::room::{nameless_file, plan};
+use crate::{ENDLESS, LIMIT, pid, protected_on, refused, succeed, toy, wait_until};
+
+#[test]
+fn full_size_guest_survives_two_losses_on_ten_servers_of_192_gib() {
+    let flags = "--cpus 384 --memory 1536G --nodes 10 --server-memory 192G --server-cores 48";
+    let (code, plan) = plan(&Sandbox::new(), flags);
+    assert!(
+        code == Some(0) && plan["start"]["survives"] == 2 && plan["after_loss"]["survives"] == 2,
+        "{plan}"
+    );
+    assert!((57..=63).contains(&(plan["start"]["parity_log_bytes"].as_u64().unwrap() >> 30)), "{plan}");
+}
+
+#[test]
+fn second_parity_is_kept_wherever_it_fits_and_never_keeps_a_guest_from_starting() {
+    let sandbox = Sandbox::new();
+    let kept = |flags: &str| {
+        let start = &plan(&sandbox, &format!("--memory 4G {flags}")).1["start"];
+        start["parities"].as_u64().map(|parities| (parities, start["parity_log_bytes"] != 0))
+    };
+    assert_eq!(kept("--nodes 3 --node-memory 9G"), Some((2, false)));
+    assert_eq!(kept("--nodes 3 --node-memory 4G"), Some((1, false)));
+    assert_eq!(kept("--nodes 3 --node-memory 4G --second-parity"), Some((2, true)));
+    assert_eq!(kept("--nodes 4 --node-memory 2G"), Some((2, true)));
+    let tight = |flags: &str| kept(format!("--nodes 10 --node-memory 544M {flags}").trim_end());
+    assert_eq!(tight(""), Some((2, true)));
+    for flags in ["--one-parity", "--node-disk 0", "--server-disk 700M"] {
+        assert_eq!(tight(flags), Some((1, false)), "{flags}");
+    }
+    assert_eq!(tight("--node-disk 0 --second-parity"), None);
+}
+
+#[test]
+fn half_of_the_nodes_cannot_be_evicted() {
+    let sandbox = Sandbox::new();
+    let mut run = sandbox.start(&mut toy(&sandbox, "--nodes 6", ENDLESS));
+    run.wait_for("progress 1 ", LIMIT);
+    let half = Vec::from_iter(protected_on(&sandbox, 6)[..3].iter().map(|node| node["id"].to_string()));
+    refused(&sandbox, sandbox.spanvm("evict").args(half), "a majority must be left");
+}
+
+/// A round is eight lines, and rewrites and checks 16 MiB.
+fn start_with_parity_on_disk(sandbox: &Sandbox) -> Process {
+    let program = "test=memory rounds=3 bytes=8M progress=1024 seconds=100000";
+    let mut run =
+        sandbox.start(&mut toy(sandbox, "--nodes 5 --cpus 2 --node-memory 40M --evict-after 4", program));
+    run.wait_for("progress 16 ", LIMIT);
+    run
+}
+
+fn nodes_that_survive_two(sandbox: &Sandbox) -> Vec<Value> {
+    let is_whole = |now: &Value| now["survives"] == 2 && now["protected"] == true;
+    let status = wait_until("it survives two", || Some(sandbox.status()).filter(is_whole));
+    status["nodes"].as_array().unwrap().clone()
+}
+
+fn logged_bytes(node: &Value) -> u64 {
+    let bytes = || fs::metadata(nameless_file(node, "parity")).unwrap().len();
+    wait_until("some parity is on disk", || Some(bytes()).filter(|&bytes| bytes > 0))
+}
+
+fn lose_two_and_check_memory(sandbox: &Sandbox, run: Process) {
+    let nodes = nodes_that_survive_two(sandbox);
+    nodes[2..].iter().for_each(|node| _ = logged_bytes(node));
+    nodes[..2].iter().for_each(|node| signal(pid(node), Signal::KILL));
+    protected_on(sandbox, 3);
+    let lines = run.stdout().lines().count();
+    wait_until("the guest has checked its memory", || {
+        (run.stdout().lines().count() > lines + 24).then_some(())
+    });
+    signal(run.id(), Signal::TERM);
+    let finished = run.finish(LIMIT);
+    assert!(finished.code == Some(143) && !finished.stdout.contains("WRONG"), "{finished}");
+}
+
+#[test]
+fn parity_on_disk_outlives_a_suspension_and_then_makes_up_for_two_nodes() {
+    let sandbox = Sandbox::new();
+    let run = start_with_parity_on_disk(&sandbox);
+    succeed(&sandbox, &mut sandbox.spanvm("suspend"));
+    run.finish(LIMIT);
+    lose_two_and_check_memory(&sandbox, sandbox.start(&mut sandbox.spanvm("resume")));
+}
+
+#[test]
+fn damaged_parity_on_disk_is_given_up_and_made_anew_while_its_node_stays() {
+    let sandbox = Sandbox::new();
+    let run = start_with_parity_on_disk(&sandbox);
+    let victim = &nodes_that_survive_two(&sandbox)[4];
+    let junk = vec![0x5a; logged_bytes(victim) as usize];
+    fs::File::options().write(true).open(nameless_file(victim, "parity")).unwrap().write_all(&junk).unwrap();
+    wait_until("the user was told", || run.stderr().contains("second parity is given up").then_some(()));
+    lose_two_and_check_memory(&sandbox, run);
+}

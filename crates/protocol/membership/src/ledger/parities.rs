@@ -1,0 +1,43 @@
+//! Parity that goes within a view: that of degraded stripes once it has been replaced, and any that a disk has lost.
+
+use std::sync::Arc;
+
+use spanvm_units::{Code, NodeId, Parity};
+
+use super::{Change, Ledger};
+
+impl Ledger {
+    /// Whether the guest counts on a second parity of a member's. A held view is saved as it began.
+    pub fn relies_on_second_parity_of(&self, node: NodeId) -> bool {
+        let view = &self.view;
+        !view.is_held()
+            && (view.stripes.iter().any(|stripe| stripe.second_holder == Some(node))
+                || view.degraded.iter().any(|parity| is_second_of(parity, node)))
+    }
+
+    /// A member's disk has lost some of its second parities. A planned view makes all of them anew.
+    pub(super) fn give_up_second_parities(&mut self, node: NodeId, changes: &mut Vec<Change>) {
+        let view = Arc::make_mut(&mut self.view);
+        view.stripes.iter_mut().for_each(|stripe| _ = stripe.second_holder.take_if(|holder| *holder == node));
+        view.degraded.retain(|parity| !is_second_of(parity, node));
+        self.record(format!(
+            "the disk of node {node} is full, failing or hung, so its second parity is given up"
+        ));
+        changes.push(Change::ParityGivenUp);
+        self.unsettled = true;
+        self.review();
+    }
+
+    /// The degraded stripes' parities that are still kept up to date. They outlast the repair if there was no room for others.
+    pub(super) fn degraded(&self) -> &[Parity] {
+        if self.has_retired_degraded() { &[] } else { &self.view.degraded }
+    }
+
+    pub(super) fn has_retired_degraded(&self) -> bool {
+        self.commits.whole && self.view.covers_all(self.stripes_relied_on())
+    }
+}
+
+fn is_second_of(parity: &Parity, node: NodeId) -> bool {
+    (parity.holder, parity.code) == (node, Code::Weighted)
+}
