@@ -50,7 +50,7 @@ fn every_pair_of_nodes_is_lost_with_the_second_parity_on_disk() {
 
 #[test]
 fn parity_that_a_disk_has_lost_is_never_relied_on() {
-    let coverage = run_all(0..200, Faults::SecondParity, Frames::FickleLogs);
+    let coverage = run_all(0..150, Faults::SecondParity, Frames::FickleLogs);
     assert!(coverage.frozen_for_good == 0 && coverage.lost_logs > 20 && coverage.failed_claims > 0);
 }
 

@@ -25,6 +25,8 @@ use crate::SpillFile;
 const LEAST_BATCH_BYTES: usize = 256 << 10;
 /// How long a full backlog may stand still. It is well within what a worker may take before its node counts as hung.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// Small enough that simulated guests fill blocks, and have them compacted.
+const RAM_BLOCK_BYTES: usize = 128;
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Returns few records that mean the same as many.
@@ -133,6 +135,7 @@ impl LogFile {
 impl Log {
     /// An empty log. All logs of a file have blocks of one size, which is a power of two.
     pub fn new(file: &Arc<LogFile>, block_bytes: usize, compact: Compact) -> Self {
+        let block_bytes = if file.blocks.file.is_some() { block_bytes } else { RAM_BLOCK_BYTES };
         let is_the_size = *file.blocks.block_bytes.get_or_init(|| block_bytes) == block_bytes;
         assert!(is_the_size && block_bytes.is_power_of_two(), "a block cannot have {block_bytes} bytes");
         let (written, tail) = Default::default();

@@ -90,7 +90,7 @@ fn plan_counts_inputs_scratch_and_results() {
     assert_eq!(plan("--scratch 4G --server-disk 9G"), (Some(0), 8));
     assert_eq!(plan("--scratch 4G --server-disk 8G"), (Some(1), 8), "the snapshot takes 1 GiB of that");
     assert_eq!(plan("--scratch 4G --server-disk 7G"), (Some(1), 8));
-    assert_eq!(plan("--scratch 14G"), (Some(0), 18), "the image has 16 GiB, and grows");
+    assert_eq!(plan("--scratch 14G"), (Some(0), 19), "the image has 16 GiB, and grows");
     assert_eq!(plan("--scratch 9T").0, Some(1), "it grows to 8 TiB");
 }
 
