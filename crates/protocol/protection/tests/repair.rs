@@ -285,7 +285,7 @@ fn repair_needs_no_commit_and_reads_just_what_it_said_was_left() {
 fn reads_and_answers_for_misses_may_come_after_the_repair_is_over() {
     let mut late_answers = 0;
     for seed in 0..100 {
-        let (mut cluster, mut late) = (Cluster::new(seed), Vec::new());
+        let (mut cluster, mut late) = (Cluster::new(seed, Medium::Ram), Vec::new());
         (0..1000).for_each(|_| cluster.step(true));
         (0..1 + seed % 2).for_each(|_| cluster.lose_a_node());
         for _ in 0..5000 {
