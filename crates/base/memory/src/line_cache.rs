@@ -183,8 +183,15 @@ impl LineCache {
     /// Whether a line has been [foreseen](Self::foresee) since this was last asked.
     #[inline]
     pub fn take_foreseen(&self, line: LineNumber) -> bool {
-        let foreseen = self.search(line).filter(|(_, tag)| tag & tag::FORESEEN != 0);
-        foreseen.inspect(|&(way, tag)| self.tag(way).store(tag & !tag::FORESEEN, Relaxed)).is_some()
+        self.way_of(line).is_some_and(|way| self.take_foreseen_in(way))
+    }
+
+    /// The same for a way's line.
+    #[inline]
+    pub fn take_foreseen_in(&self, way: usize) -> bool {
+        let tag = self.tag(way).load(Relaxed);
+        self.tag(way).store(tag & !tag::FORESEEN, Relaxed);
+        tag & tag::FORESEEN != 0
     }
 
     /// The hart's rights to a line, and whether it is requested.
@@ -276,10 +283,13 @@ impl LineCache {
         Some(self.search(line)?.0)
     }
 
-    /// A free way that could have a line.
+    /// A free way that could have a line. Sets fill from different ways, or else the lines would crowd into a part of the host's cache.
     #[inline]
     pub fn free_way_for(&self, line: LineNumber) -> Option<usize> {
-        Some(self.first_way(line, |tag| tag == 0)?.0)
+        let set = self.set_of(line);
+        let first = (set.wrapping_mul(Geometry::SCATTER as usize) >> (usize::BITS - WAYS.ilog2())) as u32;
+        let free = self.suiting(set, |tag| tag == 0).rotate_right(first);
+        (free != 0).then(|| set * WAYS + (first + free.trailing_zeros()) as usize % WAYS)
     }
 
     /// All ways that could.
@@ -293,14 +303,6 @@ impl LineCache {
         Some(self.tag(way).load(Relaxed)).filter(|&tag| tag != 0).map(tag::line)
     }
 
-    /// As [`Self::expect`], for one way.
-    #[inline]
-    pub fn expect_way(&self, way: usize) {
-        [self.tag(way).as_ptr().addr(), self.frame(way).address(), self.footprints[way].as_ptr().addr()]
-            .into_iter()
-            .for_each(prefetch);
-    }
-
     /// Gives a way to a line, or frees it. The hart may do anything with that line.
     #[inline]
     pub fn assign(&self, way: usize, line: Option<LineNumber>) {
@@ -308,6 +310,7 @@ impl LineCache {
     }
 
     /// Sets the rights to a way's line. A word may be writable and not readable.
+    #[inline]
     pub fn restrict(&self, way: usize, rights: Rights) {
         self.set_rights(way, self.tag(way).load(Relaxed), rights);
     }
@@ -358,12 +361,16 @@ impl LineCache {
         self.first_way(line, |tag| tag & tag::NAME == line.0 | tag::TAKEN)
     }
 
-    /// Tries all ways of a line's set, which spares the host a branch that it cannot predict.
+    /// A bit for each way of a set that suits. Trying them all spares the host a branch that it cannot predict.
+    #[inline]
+    fn suiting(&self, set: usize, suits: impl Fn(u64) -> bool) -> u8 {
+        self.sets[set].0.iter().rev().fold(0, |found, way| found << 1 | u8::from(suits(way.load(Relaxed))))
+    }
+
     #[inline]
     fn first_way(&self, line: LineNumber, suits: impl Fn(u64) -> bool) -> Option<(usize, u64)> {
         let (set, ways) = (self.set_of(line), &self.sets[self.set_of(line)].0);
-        let found = ways.iter().rev().fold(0u8, |found, way| found << 1 | u8::from(suits(way.load(Relaxed))));
-        let first = found.trailing_zeros() as usize;
+        let first = self.suiting(set, suits).trailing_zeros() as usize;
         Some((set * WAYS + first, ways.get(first)?.load(Relaxed)))
     }
 

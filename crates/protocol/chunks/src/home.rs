@@ -6,7 +6,6 @@
 //!   whichever of the others commit.
 //! - All of an epoch's chunks are decided before one of the next is prepared, so stores reach the undo in the epochs' order.
 
-use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -14,8 +13,9 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use spanvm_coherence::{HolderId, PageMap};
 use spanvm_planted::planted;
-use spanvm_units::{Access, Epoch, LineNumber, PAGE_LINES, PageNumber, Words};
+use spanvm_units::{Access, Epoch, LineNumber, PageNumber, Words};
 
+use crate::prepared::Prepared;
 use crate::{Change, Counter, LineWords, Proposal};
 
 /// A handle to a far page's content.
@@ -52,19 +52,17 @@ pub enum Vote {
 /// The far pages of one home. A new view starts with an empty one.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Home<F> {
-    pages: PageMap<(Access, F)>,
+    pages: PageMap<(Access, F), 1>,
     requested: FxHashSet<PageNumber>,
     /// What may be kept of each page that is to be released.
     recalled: FxHashMap<PageNumber, Option<Access>>,
-    prepared: FxHashMap<HolderId, (Epoch, Arc<Proposal>)>,
-    holds: FxHashMap<LineNumber, SmallVec<[Hold; 1]>>,
+    /// In the order of the holders.
+    prepared: Vec<(HolderId, Prepared)>,
     waiting: FxHashMap<HolderId, (Ticket, Obstacle)>,
     ready: Vec<Request>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Hold {
-    holder: HolderId,
     read: Words,
     stored: Words,
     /// The words of its counters: all of them, those that it changes, those that have a bound, and the wide ones.
@@ -82,8 +80,8 @@ enum Obstacle {
 
 impl<F> Default for Home<F> {
     fn default() -> Self {
-        let (pages, requested, recalled, prepared, holds, waiting, ready) = Default::default();
-        Self { pages, requested, recalled, prepared, holds, waiting, ready }
+        let (pages, requested, recalled, prepared, waiting, ready) = Default::default();
+        Self { pages, requested, recalled, prepared, waiting, ready }
     }
 }
 
@@ -123,9 +121,7 @@ impl<F: FarPage> Home<F> {
 
     /// If a page is to be released now, what is kept of it.
     pub fn poll_release(&mut self, page: PageNumber) -> Option<Option<Access>> {
-        let first = u64::from(page.0) * PAGE_LINES as u64;
-        let is_held = |line| self.holds.contains_key(&LineNumber(line));
-        if !self.holds.is_empty() && (first..first + PAGE_LINES as u64).any(is_held) {
+        if self.prepared.iter().any(|(_, it)| it.proposal.lines().any(|line| line.page() == page)) {
             return None;
         }
         self.recalled.remove(&page).inspect(|_| self.end_wait_for(page))
@@ -148,7 +144,7 @@ impl<F: FarPage> Home<F> {
 impl<F: FarPage> Home<F> {
     /// Whether a vCPU has a chunk that is not decided. It may then prepare no other.
     pub fn has_prepared(&self, holder: HolderId) -> bool {
-        self.prepared.contains_key(&holder)
+        self.position_of(holder).is_ok()
     }
 
     /// Votes on a proposal of the running epoch, which may have room for more undo or not.
@@ -160,21 +156,20 @@ impl<F: FarPage> Home<F> {
         proposal: &Arc<Proposal>,
         has_room: bool,
     ) -> Result<Vote, Vec<(PageNumber, Access)>> {
-        assert!(!self.has_prepared(holder), "a vCPU has one chunk at a time");
         self.waiting.remove(&holder);
         self.ready.retain(|&(ready, _)| ready != holder);
         let contents = self.find_pages(proposal).inspect_err(|lacking| {
             let pages = lacking.iter().map(|&(page, _)| page).collect();
             self.waiting.insert(holder, (ticket, Obstacle::Pages(pages)));
         })?;
-        let earlier = self.prepared.iter().find(|(_, (epoch, _))| *epoch < ticket.epoch);
-        let (mut rival, mut stale) = (earlier.map(|(&holder, _)| holder), Vec::new());
-        for (change, content) in proposal.changes().zip(contents) {
+        let earlier = self.prepared.iter().find(|(_, it)| it.epoch < ticket.epoch);
+        let (mut rival, mut stale) = (earlier.map(|&(holder, _)| holder), Vec::new());
+        for (change, content) in proposal.changes().zip(contents.into_iter().flatten()) {
             let line = content.read(change.line);
             if !change.holds_for(&line) {
                 stale.push((change.line, line));
             }
-            rival = rival.or_else(|| self.rival_of(holder, &change, &line));
+            rival = rival.or_else(|| self.rival_of(&change, &line));
         }
         if !stale.is_empty() {
             return Ok(Vote::Stale(stale));
@@ -184,33 +179,21 @@ impl<F: FarPage> Home<F> {
             self.waiting.insert(holder, (ticket, Obstacle::Chunk(rival)));
             return Ok(Vote::Busy);
         }
-        for change in proposal.changes() {
-            self.holds.entry(change.line).or_default().push(Hold::of(holder, &change));
-        }
-        self.prepared.insert(holder, (ticket.epoch, proposal.clone()));
+        let position = self.position_of(holder).expect_err("a vCPU has one chunk at a time");
+        self.prepared.insert(position, (holder, Prepared::new(ticket.epoch, proposal.clone())));
         Ok(Vote::Yes)
     }
 
     /// What a vCPU has prepared, and in which epoch. To commit it, apply it before [`Home::handle_decided`].
     pub fn prepared(&self, holder: HolderId) -> Option<(Epoch, Arc<Proposal>)> {
-        let (epoch, proposal) = self.prepared.get(&holder)?;
-        for Change { line, .. } in proposal.changes().filter(Change::writes) {
-            self.page(line.page(), Access::Read).inspect(|content| content.expect(line));
-        }
+        let (_, Prepared { epoch, proposal, .. }) = &self.prepared[self.position_of(holder).ok()?];
         Some((*epoch, proposal.clone()))
     }
 
     /// Ends a vCPU's holds, if it has any. Returns the pages for which to call [`Home::poll_release`].
     pub fn handle_decided(&mut self, holder: HolderId) -> Vec<PageNumber> {
-        let Some((_, proposal)) = self.prepared.remove(&holder) else { return Vec::new() };
-        for change in proposal.changes() {
-            if let Entry::Occupied(mut holds) = self.holds.entry(change.line) {
-                holds.get_mut().retain(|hold| hold.holder != holder);
-                if holds.get().is_empty() {
-                    holds.remove();
-                }
-            }
-        }
+        let Ok(position) = self.position_of(holder) else { return Vec::new() };
+        self.prepared.remove(position);
         self.end_waits(|obstacle| *obstacle == Obstacle::Chunk(holder));
         self.recalled.keys().copied().collect()
     }
@@ -220,39 +203,40 @@ impl<F: FarPage> Home<F> {
         std::mem::take(&mut self.ready)
     }
 
-    fn find_pages(&self, proposal: &Proposal) -> Result<Vec<F>, Vec<(PageNumber, Access)>> {
-        let (mut contents, mut lacking) = (Vec::new(), Vec::new());
-        for change in proposal.changes() {
-            let (page, access) =
-                (change.line.page(), if change.writes() { Access::Write } else { Access::Read });
-            match self.page(page, access).inspect(|content| content.expect(change.line)) {
-                Some(content) => contents.push(content),
-                None => lacking.push((page, access)),
-            }
-        }
-        if lacking.is_empty() { Ok(contents) } else { Err(lacking) }
+    fn position_of(&self, holder: HolderId) -> Result<usize, usize> {
+        self.prepared.binary_search_by_key(&(holder.0, holder.1), |(holder, _)| (holder.0, holder.1))
+    }
+
+    /// The pages of some lines that are about to be read. Short loops let the host overlap its own misses.
+    pub fn pages_of(&self, lines: impl Iterator<Item = (LineNumber, Access)> + Clone) -> Vec<Option<F>> {
+        let pages = Vec::from_iter(lines.clone().map(|(line, access)| self.page(line.page(), access)));
+        pages.iter().zip(lines).for_each(|(page, (line, _))| _ = page.inspect(|page| page.expect(line)));
+        pages
+    }
+
+    fn find_pages(&self, proposal: &Proposal) -> Result<Vec<Option<F>>, Vec<(PageNumber, Access)>> {
+        let access = |change: Change| if change.writes() { Access::Write } else { Access::Read };
+        let wanted = Vec::from_iter(proposal.changes().map(|change| (change.line, access(change))));
+        let pages = self.pages_of(wanted.iter().copied());
+        let lacking = wanted.iter().zip(&pages).filter(|(_, page)| page.is_none());
+        let lacking = Vec::from_iter(lacking.map(|(&(line, access), _)| (line.page(), access)));
+        if lacking.is_empty() { Ok(pages) } else { Err(lacking) }
     }
 
     /// A chunk whose holds are in a change's way.
-    fn rival_of(&self, holder: HolderId, change: &Change, line: &LineWords) -> Option<HolderId> {
-        let holds = self.holds.get(&change.line)?;
-        let new = Hold::of(holder, change);
-        let clash = holds.iter().find(|hold| hold.forbids(&new) || new.forbids(hold));
-        let overdrawn = || {
-            let counter = change.counters.iter().find(|it| !self.keeps_bounds(change.line, it, line))?;
-            holds.iter().find(|hold| hold.counted.contains(counter.words))
-        };
-        clash.or_else(overdrawn).map(|hold| hold.holder)
+    #[inline]
+    fn rival_of(&self, change: &Change, line: &LineWords) -> Option<HolderId> {
+        self.prepared.iter().find_map(|(holder, prepared)| {
+            let (held, new) = (Hold::of(&prepared.meeting(change)?), Hold::of(change));
+            let is_overdrawn =
+                |it: &Counter| held.counted.contains(it.words) && !self.keeps_bounds(change.line, it, line);
+            (held.forbids(&new) || new.forbids(&held) || change.counters.iter().any(is_overdrawn)).then_some(*holder)
+        })
     }
 
     /// Whether every bound on a counter is kept with one more chunk, whichever of them commit.
     fn keeps_bounds(&self, number: LineNumber, new: &Counter, line: &LineWords) -> bool {
-        let holds = self.holds[&number].iter().filter(|hold| hold.counted.contains(new.words));
-        if new.bound.is_none() && !holds.clone().any(|hold| hold.bounded.contains(new.words)) {
-            return true;
-        }
-        let changes =
-            holds.filter_map(|hold| self.prepared[&hold.holder].1.changes().find(|it| it.line == number));
+        let changes = self.prepared.iter().filter_map(|(_, it)| it.proposal.change_of(number));
         let held = changes.flat_map(|change| change.counters).filter(|counter| counter.words == new.words);
         let counters: SmallVec<[&Counter; 8]> = held.chain([new]).collect();
         let reach =
@@ -264,12 +248,11 @@ impl<F: FarPage> Home<F> {
 }
 
 impl Hold {
-    fn of(holder: HolderId, change: &Change) -> Self {
+    fn of(change: &Change) -> Self {
         let words = |is_such: fn(&&Counter) -> bool| {
             change.counters.iter().filter(is_such).fold(Words::NONE, |words, counter| words | counter.words)
         };
         Self {
-            holder,
             read: if planted("no-read-hold") { Words::NONE } else { change.read },
             stored: change.stored,
             counted: words(|_| true),

@@ -16,6 +16,7 @@
 //! A commit belongs to the epoch in which it was decided. A new view drops every hold.
 
 mod home;
+mod prepared;
 mod proposal;
 
 pub use home::{FarPage, Home, Request, Ticket, Vote};

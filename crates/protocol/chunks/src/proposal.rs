@@ -4,7 +4,7 @@
 //! chunks that add to the same one do not conflict.
 
 use serde::{Deserialize, Serialize};
-use spanvm_units::{Footprint, LINE_WORDS, LineNumber, Words};
+use spanvm_units::{Footprint, LINE_WORDS, LineNumber, WORD_BYTES, Words};
 
 use crate::LineWords;
 
@@ -13,7 +13,8 @@ use crate::LineWords;
 pub struct Proposal {
     lines: Vec<Entry>,
     /// For each line, the words that were read, and then those that are stored.
-    values: Vec<u32>,
+    #[serde(with = "serde_bytes")]
+    values: Vec<u8>,
     counters: Vec<Counter>,
 }
 
@@ -36,8 +37,8 @@ pub struct Change<'a> {
     pub stored: Words,
     /// They have none of those words.
     pub counters: &'a [Counter],
-    seen: &'a [u32],
-    new: &'a [u32],
+    seen: &'a [[u8; WORD_BYTES]],
+    new: &'a [[u8; WORD_BYTES]],
 }
 
 /// An aligned integer of one or two words, whose exact value made no difference to a chunk.
@@ -68,8 +69,8 @@ impl Proposal {
         let exact = mixed | mixed.whole_pairs() & wide;
         let read = read | exact;
         let stored = (stored | exact) - (read - Words::differing(seen, now));
-        self.values.extend(read.positions().map(|word| seen[word]));
-        self.values.extend(stored.positions().map(|word| now[word]));
+        read.positions().for_each(|word| self.values.extend_from_slice(&seen[word].to_le_bytes()));
+        stored.positions().for_each(|word| self.values.extend_from_slice(&now[word].to_le_bytes()));
 
         let before = self.counters.len();
         let narrow = (narrow - exact).positions().map(Words::single);
@@ -85,14 +86,25 @@ impl Proposal {
     pub fn is_well_formed(&self) -> bool {
         let sum = |count: fn(&Entry) -> usize| self.lines.iter().map(count).sum::<usize>();
         let is_integer = |words: Words| words.len() == 1 || words.len() == 2 && words == words.whole_pairs();
-        sum(|entry| entry.read.len() + entry.stored.len()) == self.values.len()
+        sum(|entry| entry.read.len() + entry.stored.len()) * WORD_BYTES == self.values.len()
             && sum(|entry| entry.counters.into()) == self.counters.len()
             && self.counters.iter().all(|counter| is_integer(counter.words))
     }
 
-    /// Its lines.
+    /// The numbers of its lines.
+    pub fn lines(&self) -> impl ExactSizeIterator<Item = LineNumber> {
+        self.lines.iter().map(|entry| entry.line)
+    }
+
+    /// What it does to one of them.
+    pub fn change_of(&self, line: LineNumber) -> Option<Change<'_>> {
+        self.changes().nth(self.lines().position(|it| it == line)?)
+    }
+
+    /// What it does to each.
+    #[inline]
     pub fn changes(&self) -> impl Iterator<Item = Change<'_>> {
-        let (mut values, mut counters) = (&self.values[..], &self.counters[..]);
+        let (mut values, mut counters) = (self.values.as_chunks().0, &self.counters[..]);
         self.lines.iter().map_while(move |&Entry { line, read, stored, counters: count }| {
             let (seen, new) = (values.split_off(..read.len())?, values.split_off(..stored.len())?);
             Some(Change { line, read, stored, seen, new, counters: counters.split_off(..count.into())? })
@@ -102,24 +114,27 @@ impl Proposal {
 
 impl Change<'_> {
     /// The words of the counters that it changes.
+    #[inline]
     pub fn added(&self) -> Words {
         self.counters.iter().filter(|it| it.addend != 0).fold(Words::NONE, |words, it| words | it.words)
     }
 
     /// Whether it changes its line.
+    #[inline]
     pub fn writes(&self) -> bool {
         !(self.stored | self.added()).is_empty()
     }
 
     /// Whether the chunk would have done the same on a line with this content.
+    #[inline]
     pub fn holds_for(&self, line: &LineWords) -> bool {
-        self.read.positions().zip(self.seen).all(|(word, &seen)| line[word] == seen)
+        self.read.positions().zip(self.seen).all(|(word, &seen)| line[word] == u32::from_le_bytes(seen))
             && self.counters.iter().all(|counter| counter.allows(line, (0, 0)))
     }
 
     /// Makes its stores and additions.
     pub fn apply(&self, line: &mut LineWords) {
-        self.stored.positions().zip(self.new).for_each(|(word, &new)| line[word] = new);
+        self.stored.positions().zip(self.new).for_each(|(word, &new)| line[word] = u32::from_le_bytes(new));
         for &Counter { words, addend, .. } in self.counters {
             let sum = value_of(words, line).wrapping_add_signed(addend);
             words.positions().zip([sum, sum >> u32::BITS]).for_each(|(word, half)| line[word] = half as u32);

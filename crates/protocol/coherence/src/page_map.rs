@@ -9,41 +9,40 @@ use std::ops::Index;
 use rustc_hash::FxHashMap;
 use spanvm_units::PageNumber;
 
-/// A shard has every 64th page.
-const STRIDE: u32 = 64;
 const CHUNK_PAGES: usize = 64;
 const FEW_PAGES: usize = 256;
 
-/// A value for each of some pages.
+/// A value for each of some pages, which are so far apart. A shard has every 64th.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct PageMap<V> {
+pub struct PageMap<V, const STRIDE: u32 = 64> {
     scattered: FxHashMap<PageNumber, V>,
     /// By the first page that they have a place for. They stay when they are empty.
     chunks: FxHashMap<u32, Box<[Option<V>; CHUNK_PAGES]>>,
     in_chunks: usize,
 }
 
-impl<V> Default for PageMap<V> {
+impl<V, const STRIDE: u32> Default for PageMap<V, STRIDE> {
     fn default() -> Self {
         Self { scattered: FxHashMap::default(), chunks: FxHashMap::default(), in_chunks: 0 }
     }
 }
 
-impl<V> PageMap<V> {
+impl<V, const STRIDE: u32> PageMap<V, STRIDE> {
     /// How many pages have a value.
     pub fn count(&self) -> usize {
         self.scattered.len() + self.in_chunks
     }
 
     /// A page's value.
+    #[inline]
     pub fn get(&self, page: &PageNumber) -> Option<&V> {
-        let (first, place) = locate(*page);
+        let (first, place) = locate::<STRIDE>(*page);
         self.chunks.get(&first).and_then(|chunk| chunk[place].as_ref()).or_else(|| self.scattered.get(page))
     }
 
     /// A page's value, to change.
     pub fn get_mut(&mut self, page: &PageNumber) -> Option<&mut V> {
-        let (first, place) = locate(*page);
+        let (first, place) = locate::<STRIDE>(*page);
         let in_chunk = self.chunks.get_mut(&first).and_then(|chunk| chunk[place].as_mut());
         in_chunk.or_else(|| self.scattered.get_mut(page))
     }
@@ -58,7 +57,7 @@ impl<V> PageMap<V> {
         if self.count() < FEW_PAGES {
             return self.insert(page, value);
         }
-        let (first, place) = locate(page);
+        let (first, place) = locate::<STRIDE>(page);
         self.chunks.entry(first).or_insert_with(|| Box::new([const { None }; CHUNK_PAGES]))[place] =
             Some(value);
         self.in_chunks += 1;
@@ -66,7 +65,7 @@ impl<V> PageMap<V> {
 
     /// Takes a page's value out.
     pub fn remove(&mut self, page: &PageNumber) -> Option<V> {
-        let (first, place) = locate(*page);
+        let (first, place) = locate::<STRIDE>(*page);
         let in_chunk = self.chunks.get_mut(&first).and_then(|chunk| chunk[place].take());
         self.in_chunks -= usize::from(in_chunk.is_some());
         if self.scattered.capacity() > 4 * self.scattered.len().max(FEW_PAGES) {
@@ -94,7 +93,7 @@ impl<V> Index<&PageNumber> for PageMap<V> {
     }
 }
 
-fn locate(page: PageNumber) -> (u32, usize) {
+fn locate<const STRIDE: u32>(page: PageNumber) -> (u32, usize) {
     let place = page.0 / STRIDE % CHUNK_PAGES as u32;
     (page.0 - place * STRIDE, place as usize)
 }

@@ -59,11 +59,10 @@ impl Store {
     }
 
     /// Gives a line new content, in an epoch.
-    pub fn overwrite_line(&mut self, line: LineNumber, epoch: Epoch, content: &LineBytes) {
+    pub fn overwrite_line(&mut self, line: LineNumber, frame: Frame, epoch: Epoch, content: &LineBytes) {
         let (page, age) = (line.page(), self.age(epoch));
         // A page is held whole only once all its lines have come back.
         assert!(age > 0 || !self.undo[1].snapshots.contains_key(&page), "line {line} went back an epoch");
-        let frame = self.touch(page);
         self.undo[age].overwrite_line(page, frame, line.offset(), content, &self.pool);
     }
 

@@ -114,7 +114,12 @@ impl Runahead {
         self.stop();
         let explorations = self.policy.judge(hart.retired(), |line| is_used(line) == Some(true));
         self.sites.learn(explorations, is_used);
-        self.policy.advise(hart.pc, hart.get(Register::SP), miss_instructions)
+        let plan = self.policy.advise(hart.pc, hart.get(Register::SP), miss_instructions);
+        if plan.is_some_and(Plan::is_deep) && self.options.tariff.has_one_trail {
+            let explorations = self.policy.judge(u64::MAX, |line| is_used(line) == Some(true));
+            self.sites.learn(explorations, is_used);
+        }
+        plan
     }
 
     /// Begins a pass from where a hart is, and drops whatever is left of the last. With no plan, it guesses zeros and goes as

@@ -17,6 +17,8 @@ pub struct Tariff {
     /// A resumption goes so much further than the pass went before the same instruction missed again. Beyond that it would
     /// only repeat the pass.
     pub(super) detour_instructions: u64,
+    /// Whether a deep pass's lines take the place of all earlier ones, whose passes must therefore be judged first.
+    pub(super) has_one_trail: bool,
 }
 
 impl Tariff {
@@ -29,6 +31,7 @@ impl Tariff {
         explored_one_in: 128,
         overhang_from_byte: u64::MAX,
         detour_instructions: u64::MAX,
+        has_one_trail: false,
     };
 
     /// For lines that are only peeked at, on a core that has nothing else to do.
@@ -40,6 +43,7 @@ impl Tariff {
         explored_one_in: 1024,
         overhang_from_byte: 24,
         detour_instructions: 96,
+        has_one_trail: true,
     };
 }
 

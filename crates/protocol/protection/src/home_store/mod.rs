@@ -160,9 +160,17 @@ impl HomeStore {
 
     /// The same for a line.
     pub fn take_back_line(&mut self, line: LineNumber, epoch: Epoch, content: &LineBytes) {
+        let frame = self.store.touch(line.page());
+        self.write_line(line, frame, epoch, content);
+    }
+
+    /// The same, for a caller that knows the page's frame.
+    #[inline]
+    pub fn write_line(&mut self, line: LineNumber, frame: Frame, epoch: Epoch, content: &LineBytes) {
+        debug_assert_eq!(Some(frame), self.frame(line.page()));
         match self.protect {
-            true => self.store.overwrite_line(line, epoch, content),
-            false => self.store.touch(line.page()).write(line.offset(), content),
+            true => self.store.overwrite_line(line, frame, epoch, content),
+            false => frame.write(line.offset(), content),
         }
     }
 

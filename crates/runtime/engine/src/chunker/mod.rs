@@ -26,10 +26,11 @@ pub(crate) use self::peeked::Peeked;
 pub(crate) use self::pointers::Pointers;
 pub(crate) use self::wire::{Answer, Ask, Lines};
 
-/// A chunk of so many instructions ends a generation of lines, and is worth a commit of its own.
+/// A chunk of so many instructions is worth a commit of its own.
 pub(crate) const SIZABLE_INSTRUCTIONS: u64 = 20_000;
-/// So does this much time.
-const LONGEST_GENERATION: Duration = Duration::from_millis(100);
+/// Lines are swept after each deep pass, and otherwise after so much time or so many requests.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
+const REQUESTS_PER_SWEEP: u32 = 1024;
 
 /// All of it may be dropped while no chunk is open.
 pub(crate) struct Chunker {
@@ -41,7 +42,8 @@ pub(crate) struct Chunker {
     pub open: Option<Chunk>,
     /// One of the last lines that a deep pass has found. Its use ends a chunk, which so commits before the next pass.
     pub end_of_trail: Option<LineNumber>,
-    aged_at: Duration,
+    /// The time of the last sweep, and the serial of the ticket then.
+    swept_at: (Duration, u32),
     ticket: Ticket,
     answers: Vec<Answer>,
     unanswered: usize,
@@ -128,7 +130,7 @@ impl Chunk {
 impl Chunker {
     /// One that can keep so many lines.
     pub fn new(lines: usize) -> Self {
-        let (undo, conflicts, open, aged_at, answers, unanswered, unready) = Default::default();
+        let (undo, conflicts, open, swept_at, answers, unanswered, unready) = Default::default();
         let (lines, runahead) = (
             Peeked::new(lines),
             Runahead::new(RunaheadOptions { tariff: Tariff::PEEKED, ..Default::default() }),
@@ -142,7 +144,7 @@ impl Chunker {
             open,
             end_of_trail: None,
             pointers: Pointers::default(),
-            aged_at,
+            swept_at,
             ticket,
             answers,
             unanswered,
@@ -152,8 +154,8 @@ impl Chunker {
 
     pub fn begin(&mut self, hart: &Hart, now: Duration) {
         assert!(hart.may_be_tentative(), "only a program with paging runs in chunks");
-        if let generations @ 1.. = (now - self.aged_at).div_duration_f32(LONGEST_GENERATION) as u32 {
-            self.age_lines(generations, now);
+        if now >= self.swept_at.0 + SWEEP_INTERVAL || self.ticket.serial.wrapping_sub(self.swept_at.1) >= REQUESTS_PER_SWEEP {
+            self.sweep(now);
         }
         let chunk = Chunk {
             hart: hart.without_interrupts(),
@@ -184,15 +186,12 @@ impl Chunker {
         let has_spun = matches!(chunk.stage, Stage::Voting(_, Sequel::Spin));
         self.lines.end_chunk(has_committed, !(has_committed && has_spun), &self.conflicts);
         chunk.bought.iter().for_each(|&page| _ = self.lines.drop_page(page));
-        if has_committed && chunk.instructions() >= SIZABLE_INSTRUCTIONS {
-            self.age_lines(1, now);
-        }
         chunk
     }
 
-    fn age_lines(&mut self, generations: u32, now: Duration) {
-        self.lines.age(generations);
-        self.aged_at = now;
+    pub fn sweep(&mut self, now: Duration) {
+        self.lines.sweep();
+        self.swept_at = (now, self.ticket.serial);
     }
 
     /// Others wait for the open chunk, if there is one. Says whether there is.

@@ -1,49 +1,38 @@
 //! The lines that a vCPU has peeked at: each as it was seen, as the open chunk has left it, and with its footprint.
 //!
-//! A line promises nothing, and may be dropped whenever it has no footprint. It is dropped once a *generation* has passed
-//! without its use, since it grows ever likelier to be stale.
+//! A line promises nothing, and may be dropped whenever it has no footprint. Most are dropped by the next *sweep*, since they
+//! grow ever likelier to be stale, and all together should fit in a host core's cache.
 
 use rustc_hash::FxHashMap;
 use spanvm_chunks::{LineWords, Proposal, Slack};
 use spanvm_cpu::assist::HELD_LOCK;
-use spanvm_memory::{LineBytes, LineCache, prefetch, sparse_table};
+use spanvm_memory::{LineBytes, LineCache, sparse_table};
 use spanvm_policy::Conflicts;
-use spanvm_units::{Access, Footprint, LineNumber, NodeId, PAGE_LINES, PageNumber, Rights, Use, Words};
-
-/// How many more generations a line lasts once it has come, has been used, and has been used by a second chunk.
-const FETCHED_LIFE: u32 = 3;
-const USED_LIFE: u32 = 2;
-const REUSED_LIFE: u32 = 8;
+use spanvm_units::{Access, Footprint, LineNumber, NodeId, PageNumber, Rights, Use, Words};
 
 pub(crate) struct Peeked {
     cache: LineCache,
-    /// For each way.
-    seen: Box<[LineWords]>,
-    /// For each way, the last generation of its line, or zero if it is not `listed`.
-    lasts_until: Box<[u32]>,
-    /// For each way, whether a chunk that used its line has committed.
-    was_used: Box<[bool]>,
-    listed: Vec<u32>,
-    fetched: Vec<u32>,
-    generation: u32,
+    /// One for each way that has had a line since the last sweep, in the order in which they came.
+    copies: Vec<Copy>,
+    /// For each such way, the position of its copy plus one.
+    positions: Box<[u16]>,
     /// What the open chunk has assumed of the counters that it has loaded.
     slacks: FxHashMap<(usize, Words), Slack>,
+}
+
+struct Copy {
+    seen: LineWords,
+    way: usize,
+    /// How many chunks have committed with it, and whether one has since the last sweep.
+    commits: u8,
+    is_recent: bool,
 }
 
 impl Peeked {
     pub fn new(lines: usize) -> Self {
         let cache = LineCache::with_footprints(lines).expect("the host has room for a cache of lines");
-        let (seen, lasts_until) = (sparse_table(cache.ways()), sparse_table(cache.ways()));
-        Self {
-            was_used: vec![false; cache.ways()].into(),
-            cache,
-            seen,
-            lasts_until,
-            listed: Vec::new(),
-            fetched: Vec::new(),
-            generation: 1,
-            slacks: FxHashMap::default(),
-        }
+        assert!(cache.ways() < u16::MAX.into());
+        Self { positions: sparse_table(cache.ways()), cache, copies: Vec::new(), slacks: FxHashMap::default() }
     }
 
     pub fn cache(&self) -> &LineCache {
@@ -55,14 +44,15 @@ impl Peeked {
         let Some(way) = self.way_for(line) else { return };
         if self.cache.line_in(way) != Some(line) {
             self.cache.assign(way, Some(line));
-            self.was_used[way] = false;
         }
         conflicts.rights_to(line).inspect(|&rights| self.cache.restrict(way, rights));
         self.cache.frame(way).write(bytes);
-        self.seen[way] = bytemuck::cast(*bytes);
-        self.fetched.push(way as u32);
-        if std::mem::replace(&mut self.lasts_until[way], self.generation + FETCHED_LIFE) == 0 {
-            self.listed.push(way as u32);
+        let copy = Copy { seen: bytemuck::cast(*bytes), way, commits: 0, is_recent: false };
+        if let Some(position) = self.positions[way].checked_sub(1) {
+            self.copies[usize::from(position)] = copy;
+        } else {
+            self.copies.push(copy);
+            self.positions[way] = self.copies.len() as u16;
         }
     }
 
@@ -71,17 +61,13 @@ impl Peeked {
         self.way_for(line).is_some()
     }
 
+    #[inline]
     fn way_for(&self, line: LineNumber) -> Option<usize> {
         let (cache, is_unused) = (&self.cache, |&way: &usize| self.cache.footprint(way).is_none());
-        let oldest = || cache.ways_for(line).filter(is_unused).min_by_key(|&way| self.lasts_until[way]);
+        let oldest = || cache.ways_for(line).filter(is_unused).min_by_key(|&way| self.positions[way]);
         cache
             .way_of(line)
             .map_or_else(|| cache.free_way_for(line).or_else(oldest), |way| Some(way).filter(is_unused))
-    }
-
-    /// This core is about to use the lines that have come lately. Another may have taken them in, and this one would stall at each.
-    pub fn expect_fetched(&mut self) {
-        self.fetched.drain(..).for_each(|way| self.cache.expect_way(way as usize));
     }
 
     /// The words of a line that the open chunk has used.
@@ -92,9 +78,7 @@ impl Peeked {
 
     /// Drops a page's lines, so that its frame may be used. Says no if the open chunk has used any of them.
     pub fn drop_page(&self, page: PageNumber) -> bool {
-        let first = u64::from(page.0) * PAGE_LINES as u64;
-        let ways = (first..first + PAGE_LINES as u64).filter_map(|line| self.cache.way_of(LineNumber(line)));
-        let ways = Vec::from_iter(ways);
+        let ways = Vec::from_iter(page.lines().filter_map(|line| self.cache.way_of(line)));
         let is_unused = ways.iter().all(|&way| self.cache.footprint(way).is_none());
         ways.into_iter().filter(|_| is_unused).for_each(|way| self.cache.assign(way, None));
         is_unused
@@ -121,91 +105,87 @@ impl Peeked {
 
     /// Whether the open chunk seems to have taken a lock, and not to have given it up.
     pub fn holds_lock(&self) -> bool {
-        self.cache.last_lock().is_some_and(|(way, word)| {
-            let now = self.content(way)[word];
-            self.seen[way][word] == 0 && now != 0 && HELD_LOCK.contains(&(now as i32))
+        self.cache.last_lock().filter(|&(way, _)| self.cache.footprint(way).is_some()).is_some_and(|(way, word)| {
+            let now = content(&self.cache, way)[word];
+            self.seen(way)[word] == 0 && now != 0 && HELD_LOCK.contains(&(now as i32))
         })
     }
 
     /// What the open chunk has done, for each home.
     pub fn proposals(&self, home_of: impl Fn(PageNumber) -> NodeId) -> FxHashMap<NodeId, Proposal> {
-        let (mut proposals, used) = (FxHashMap::<_, Proposal>::default(), Vec::from_iter(self.used()));
-        for &(way, _) in &used {
-            prefetch(self.seen[way].as_ptr().addr());
-            prefetch(self.cache.frame(way).address());
-        }
-        for (way, footprint) in used {
-            let line = self.cache.line_in(way).expect("a line with a footprint stays");
+        let mut proposals = FxHashMap::<_, Proposal>::default();
+        for (&Copy { ref seen, way, .. }, line, footprint) in self.used() {
             let slack_of = |words| self.slacks.get(&(way, words)).copied();
             let proposal = proposals.entry(home_of(line.page())).or_default();
-            proposal.push(line, footprint, [&self.seen[way], &self.content(way)], slack_of);
+            proposal.push(line, footprint, [seen, &content(&self.cache, way)], slack_of);
         }
         proposals
     }
 
     /// The open chunk has committed, or is undone. The lines that it used may stay for the next.
     pub fn end_chunk(&mut self, has_committed: bool, may_stay: bool, conflicts: &Conflicts) {
-        for way in
-            self.listed.iter().map(|&way| way as usize).filter(|&way| self.cache.footprint(way).is_some())
-        {
+        let cache = &self.cache;
+        for copy in &mut self.copies {
+            let Some(Footprint { stored, added, .. }) = cache.footprint(copy.way) else { continue };
             match has_committed {
-                true => self.seen[way] = bytemuck::cast(self.cache.frame(way).to_bytes()),
-                false => self.cache.frame(way).write(&bytemuck::cast(self.seen[way])),
+                _ if (stored | added[0] | added[1]).is_empty() => {}
+                true => copy.seen = content(cache, copy.way),
+                false => cache.frame(copy.way).write(&bytemuck::cast(copy.seen)),
             }
-            self.cache.clear_footprint(way);
-            self.cache.restrict(way, Access::Write.into());
-            self.lasts_until[way] =
-                self.generation + if self.was_used[way] { REUSED_LIFE } else { USED_LIFE };
-            self.was_used[way] |= has_committed;
+            cache.clear_footprint(copy.way);
+            cache.restrict(copy.way, Access::Write.into());
+            (copy.commits, copy.is_recent) = (copy.commits.saturating_add(has_committed.into()), true);
             if !may_stay {
-                self.cache.assign(way, None);
+                cache.assign(copy.way, None);
             }
         }
         self.slacks.clear();
         for line in conflicts.lines() {
-            self.cache
-                .way_of(line)
-                .zip(conflicts.rights_to(line))
-                .inspect(|&(way, it)| self.cache.restrict(way, it));
+            cache.way_of(line).zip(conflicts.rights_to(line)).inspect(|&(way, it)| cache.restrict(way, it));
         }
     }
 
-    /// Lets so many generations pass, between two chunks.
-    pub fn age(&mut self, generations: u32) {
-        self.generation += generations.min(REUSED_LIFE + 1);
-        let is_wrapping = self.generation > u32::MAX / 2;
-        self.listed.retain(|&way| {
-            let stays = self.lasts_until[way as usize] >= self.generation && !is_wrapping;
+    /// Keeps only the lines that the open chunk has used, that a runahead has come to, or that chunks keep using.
+    pub fn sweep(&mut self) {
+        let (cache, mut kept) = (&self.cache, 0);
+        self.copies.retain_mut(|Copy { way, commits, is_recent, .. }| {
+            let is_regular = std::mem::take(is_recent) && *commits > 1;
+            let stays = cache.take_foreseen_in(*way) || is_regular || cache.footprint(*way).is_some();
+            kept += u16::from(stays);
+            self.positions[*way] = if stays { kept } else { 0 };
             if !stays {
-                self.cache.assign(way as usize, None);
-                self.lasts_until[way as usize] = 0;
+                cache.assign(*way, None);
             }
             stays
         });
-        if is_wrapping {
-            self.generation = 1;
-        }
     }
 
     /// Each word that the open chunk has added to: its line, its position, and its value when it was seen.
     pub fn counted(&self) -> impl Iterator<Item = (LineNumber, usize, u32)> {
-        self.used().flat_map(move |(way, Footprint { added: [narrow, wide], .. })| {
-            let line = self.cache.line_in(way).expect("a line with a footprint stays");
-            (narrow | wide).positions().map(move |word| (line, word, self.seen[way][word]))
+        self.used().flat_map(|(copy, line, Footprint { added: [narrow, wide], .. })| {
+            (narrow | wide).positions().map(move |word| (line, word, copy.seen[word]))
         })
-    }
-
-    fn used(&self) -> impl Iterator<Item = (usize, Footprint)> {
-        self.listed.iter().filter_map(|&way| Some((way as usize, self.cache.footprint(way as usize)?)))
-    }
-
-    fn content(&self, way: usize) -> LineWords {
-        bytemuck::cast(self.cache.frame(way).to_bytes())
     }
 
     /// The words in which a line is no longer as it was seen.
     pub fn changed_words(&self, line: LineNumber, bytes: &LineBytes) -> Words {
-        let differing = |way: usize| Words::differing(&self.seen[way], &bytemuck::cast(*bytes));
+        let differing = |way: usize| Words::differing(self.seen(way), &bytemuck::cast(*bytes));
         self.cache.way_of(line).map_or(Words::NONE, differing)
     }
+
+    fn used(&self) -> impl Iterator<Item = (&Copy, LineNumber, Footprint)> {
+        self.copies.iter().filter_map(|copy| {
+            let footprint = self.cache.footprint(copy.way)?;
+            Some((copy, self.cache.line_in(copy.way).expect("a line with a footprint stays"), footprint))
+        })
+    }
+
+    fn seen(&self, way: usize) -> &LineWords {
+        &self.copies[usize::from(self.positions[way]) - 1].seen
+    }
+}
+
+#[inline]
+fn content(cache: &LineCache, way: usize) -> LineWords {
+    bytemuck::cast(cache.frame(way).to_bytes())
 }

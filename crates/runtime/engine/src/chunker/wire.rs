@@ -36,6 +36,14 @@ pub(crate) struct Lines {
 }
 
 impl Lines {
+    pub fn blank(numbers: Vec<LineNumber>) -> Self {
+        Self { content: vec![0; numbers.len() * size_of::<LineBytes>()], numbers }
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (LineNumber, &mut LineBytes)> {
+        self.numbers.iter().copied().zip(self.content.as_chunks_mut().0)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (LineNumber, &LineBytes)> + Clone {
         self.numbers.iter().copied().zip(self.content.as_chunks().0)
     }

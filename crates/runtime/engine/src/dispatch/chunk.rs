@@ -53,12 +53,16 @@ impl Chunks<'_> {
         }
         for answer in &answers {
             let Answer::Peeked(peeked) = answer else { continue };
-            lines.cache().expect(peeked.iter().map(|(line, _)| line));
             peeked.iter().for_each(|(line, bytes)| lines.install(line, bytes, conflicts));
         }
         match chunk_run::run(self, &mut pause.instructions) {
             Need::Core => {}
             Need::Lines(lines) => self.peek(&lines),
+            Need::Trail(lines) => {
+                let now = self.guest.node.host_time();
+                self.chunker().sweep(now);
+                self.peek(&lines);
+            }
             Need::Page(page, access) => pause.missed = Some((page, access)),
             Need::Commit(sequel) => pause.has_spun = self.prepare(sequel),
             Need::Restart(page) => {

@@ -32,6 +32,8 @@ const MOST_MISSES: u32 = 8;
 pub(super) enum Need {
     Core,
     Lines(Vec<(LineNumber, Access)>),
+    /// The first lines of a deep pass, which take the place of those that it has not come to.
+    Trail(Vec<(LineNumber, Access)>),
     Page(PageNumber, Access),
     Commit(Sequel),
     /// To be undone, and to run again without this page's frame.
@@ -88,7 +90,7 @@ pub(super) fn run(&mut Chunks { guest, slot, ref mut state }: &mut Chunks, instr
         };
         let mut run = Run { chunk, runahead, conflicts, end_of_trail, executor, tlb, bus };
         let mut need = run.go_on();
-        if let Need::Lines(lines) = &mut need {
+        if let Need::Lines(lines) | Need::Trail(lines) = &mut need {
             let is_far = |line: LineNumber| is_rented(guest, line.page());
             lines.extend(
                 run.bus
@@ -160,7 +162,11 @@ impl Run<'_> {
             *self.end_of_trail = lines.iter().nth_back(LINES_AFTER_END).map(|&(line, _)| line);
         }
         lines.extend(missed.filter(|missed| lines.first().is_none_or(|first| first.0 != missed.0)));
-        if lines.is_empty() { Need::Core } else { Need::Lines(lines) }
+        match missed {
+            _ if lines.is_empty() => Need::Core,
+            Some(_) if is_deep => Need::Trail(lines),
+            _ => Need::Lines(lines),
+        }
     }
 
     fn execute(&mut self, slice_end: u64) -> Option<Need> {
@@ -168,7 +174,6 @@ impl Run<'_> {
         let (done, length) =
             (chunk.instructions(), self.conflicts.chunk_instructions(!chunk.claims.is_empty()));
         chunk.is_ending |= done >= length || done > 0 && node.host_time() >= chunk.began_at + LONGEST_CHUNK;
-        self.bus.lines.expect_fetched();
         (self.bus.missed_line, self.bus.is_refused) = (None, false);
         let exit = if chunk.is_ending {
             chunk.overtime += 1;
@@ -231,7 +236,11 @@ impl Run<'_> {
                 self.runahead.start(&self.chunk.hart);
                 self.run_ahead(Some((line, access)), plan.is_deep())
             }
-            None => Need::Lines(vec![(line, access)]),
+            None => {
+                // An item often goes on in the next line, which costs far less than another round trip.
+                let next = Some(LineNumber(line.0 + 1)).filter(|next| next.page() == line.page());
+                Need::Lines([(line, access)].into_iter().chain(next.map(|next| (next, Access::Read))).collect())
+            }
         })
     }
 

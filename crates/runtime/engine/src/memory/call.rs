@@ -47,13 +47,13 @@ impl<'a> Call<'a> {
         self.pending.wakes
     }
 
-    fn in_shard<R>(&mut self, number: usize, act: impl FnOnce(&mut OpenShard) -> R) -> R {
+    pub(super) fn in_shard<R>(&mut self, number: usize, act: impl FnOnce(&mut OpenShard) -> R) -> R {
         let mut shard = self.memory.shards[number].lock();
         shard.apply_commits(self.memory.commits.load(SeqCst));
         act(&mut shard.open(self.node, &self.memory.common, &mut self.pending))
     }
 
-    fn shard_of(&self, page: PageNumber) -> usize {
+    pub(super) fn shard_of(&self, page: PageNumber) -> usize {
         protection::Shard::number_of(page, self.memory.shards.len() as u32)
     }
 

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use spanvm_chunks::{FarPage, Home, LineWords, Proposal, Request, Vote};
+use spanvm_chunks::{Change, FarPage, Home, LineWords, Proposal, Request, Vote};
 use spanvm_coherence::{BY_CHUNKS, Need};
 use spanvm_memory::{Frame, LineBytes, LineFrame, prefetch};
 use spanvm_planted::planted;
@@ -76,6 +76,34 @@ impl OpenShard<'_> {
         }
     }
 
+    /// Makes some changes, each to a page whose content may be known. Returns the bytes of undo that they take.
+    fn store_far<'a>(
+        &mut self,
+        epoch: Epoch,
+        changes: impl Iterator<Item = (&'a Change<'a>, Option<Content>)>,
+    ) -> Result<usize, Refused> {
+        let store = self.home.store_mut();
+        store.check_open(epoch)?;
+        let (before, mut has_allocated) = (store.undo_bytes(epoch), false);
+        for (change, content) in changes {
+            let (line, page) = (change.line, change.line.page());
+            let frame = content.and_then(|content| content.0).unwrap_or_else(|| {
+                let frame = store.frame_to_read(page);
+                self.common.far.0.lock().handle_move(page, Content(Some(frame)));
+                has_allocated = true;
+                frame
+            });
+            let mut words = Content(Some(frame)).read(line);
+            change.apply(&mut words);
+            store.write_line(line, frame, epoch, &bytemuck::cast(words));
+        }
+        let undo_bytes = store.undo_bytes(epoch) - before;
+        if has_allocated {
+            self.settle();
+        }
+        Ok(undo_bytes)
+    }
+
     fn record_far(&self, page: PageNumber, access: Option<Access>) {
         let node = self.node;
         node.cx.host.record_far_page((node.view.id, node.epoch), page, access, self.home.frame(page));
@@ -116,22 +144,19 @@ impl Call<'_> {
     /// A page that another node writes is recalled, but the answer does not wait for it.
     fn show(&mut self, lines: &[(LineNumber, Access)]) -> Lines {
         let far = self.memory.common.far.0.lock();
-        let find =
-            |&(line, access): &(LineNumber, _)| far.page(line.page(), access).inspect(|it| it.expect(line));
-        let found = Vec::from_iter(lines.iter().map(find));
-        let read = |(content, &(line, _)): (Option<Content>, &_)| content.map(|content| content.bytes(line));
-        let shown = Vec::from_iter(found.into_iter().zip(lines).map(read));
+        let pages = far.pages_of(lines.iter().copied());
+        let mut shown = Lines::blank(lines.iter().map(|&(line, _)| line).collect());
+        for ((line, bytes), content) in shown.iter_mut().zip(&pages) {
+            content.inspect(|content| *bytes = content.bytes(line));
+        }
         drop(far);
-        let mut show_slowly = |line: LineNumber, access| {
-            self.change(line.page(), |shard| {
+        for (((line, bytes), &(_, access)), _) in shown.iter_mut().zip(lines).zip(pages).filter(|it| it.1.is_none()) {
+            *bytes = self.change(line.page(), |shard| {
                 shard.want_for_chunks(line.page(), access);
                 Content(shard.home.frame(line.page())).bytes(line)
-            })
-        };
-        let shown = shown.into_iter().zip(lines);
+            });
+        }
         shown
-            .map(|(bytes, &(line, access))| (line, bytes.unwrap_or_else(|| show_slowly(line, access))))
-            .collect()
     }
 
     fn prepare(&mut self, request: Request, proposal: &Arc<Proposal>) -> Result<Answer, Refused> {
@@ -172,31 +197,20 @@ impl Call<'_> {
         Ok(())
     }
 
+    /// Each shard is locked once.
     fn apply(&mut self, proposal: &Proposal, epoch: Epoch) -> Result<(), Refused> {
-        proposal.changes().filter(|change| change.writes()).try_for_each(|change| {
-            let (line, page) = (change.line, change.line.page());
-            self.at(page, |shard| {
-                shard.home.store().check_open(epoch)?;
-                let frame = shard.home.frame(page);
-                let mut words = Content(frame).read(line);
-                change.apply(&mut words);
-                shard.home.take_back_line(
-                    shard.node,
-                    &shard.common.undo,
-                    line,
-                    epoch,
-                    &bytemuck::cast(words),
-                );
-                if frame.is_none() {
-                    shard.common.far.0.lock().handle_move(page, Content(shard.home.frame(page)));
-                }
-                debug_assert!(
-                    frame.is_none() || frame == shard.home.frame(page),
-                    "a far page keeps its frame"
-                );
-                shard.settle();
-                Ok(())
-            })
-        })
+        let changes = Vec::from_iter(proposal.changes().filter(Change::writes));
+        let lines = changes.iter().map(|change| (change.line, Access::Write));
+        let pages = self.memory.common.far.0.lock().pages_of(lines);
+        let mut order = Vec::from_iter(changes.iter().enumerate().map(|(at, it)| (self.shard_of(it.line.page()) as u32, at as u32)));
+        order.sort_unstable_by_key(|&(shard, _)| shard);
+        let mut undo_bytes = 0;
+        for run in order.chunk_by(|a, b| a.0 == b.0) {
+            undo_bytes += self.in_shard(run[0].0 as usize, |shard| {
+                shard.store_far(epoch, run.iter().map(|&(_, at)| (&changes[at as usize], pages[at as usize])))
+            })?;
+        }
+        self.memory.common.undo.count_lines(self.node, epoch, changes.len(), undo_bytes);
+        Ok(())
     }
 }

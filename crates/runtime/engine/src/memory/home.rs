@@ -374,6 +374,10 @@ impl Home {
         self.store.drop_unseeded();
     }
 
+    pub fn store_mut(&mut self) -> &mut HomeStore {
+        &mut self.store
+    }
+
     pub fn store(&self) -> &HomeStore {
         &self.store
     }

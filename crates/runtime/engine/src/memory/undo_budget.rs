@@ -13,6 +13,7 @@ use spanvm_policy::{Heuristic, WriteShare};
 use spanvm_protection::{HomeStore, Pace, Piece};
 use spanvm_units::{Epoch, PAGE_BYTES};
 
+use super::LINES_PER_WRITTEN_PAGE;
 use crate::node::LocalNode;
 use crate::wire::Claim;
 
@@ -109,6 +110,14 @@ impl UndoBudget {
             self.bytes_of(epoch).fetch_add(grown, Relaxed);
         }
         result
+    }
+
+    /// A chunk has written so many lines, which have taken so much undo.
+    pub fn count_lines(&self, node: &LocalNode, epoch: Epoch, lines: usize, undo_bytes: usize) {
+        if undo_bytes > 0 {
+            self.bytes_of(epoch).fetch_add(undo_bytes, Relaxed);
+            self.reserve(node, lines / LINES_PER_WRITTEN_PAGE, Claim::Overdraft);
+        }
     }
 
     /// By the limit that refuses writes, and not the pace's, which a commit may have raised since.

@@ -6,6 +6,7 @@
 //! gets a short turn now and then, and all the turns that nothing else wants.
 
 mod background;
+mod minders;
 mod run_queues;
 
 use std::collections::BTreeSet;
@@ -17,6 +18,7 @@ use spanvm_sync::Mutex;
 use spanvm_units::{Epoch, GuestTime, ViewId};
 
 use self::background::Background;
+use self::minders::Minders;
 use self::run_queues::{Cursor, RunQueues};
 use crate::context::Context;
 
@@ -58,6 +60,7 @@ pub(crate) struct Runner {
     /// A vCPU that stays with this thread, and its caches, while nothing else waits.
     kept: Option<Kept>,
     cursor: Cursor,
+    looks_at_minders: u32,
     instructions_since_spinner: u64,
     boosted_in_a_row: u32,
     last_look: LastLook,
@@ -86,6 +89,7 @@ pub(crate) struct Scheduler {
     crossing: SegQueue<Task>,
     background: Background,
     queues: RunQueues,
+    minders: Minders,
     spinning: SegQueue<Task>,
     /// Tasks that sleep until a guest time.
     alarms: Mutex<BTreeSet<(GuestTime, Task)>>,
@@ -106,6 +110,7 @@ impl Scheduler {
             crossing,
             background: Background::new(Staffing::new(cx.switches, cores)),
             queues: RunQueues::new(slots, queues, budget_pages),
+            minders: Minders::new(if slots <= cores { cores } else { 0 }),
             spinning,
             alarms,
             has_quanta: cx.switches.is_on(Heuristic::Quantum),
@@ -119,8 +124,14 @@ impl Scheduler {
             (Task::Stage(_) | Task::Commit(_), _) => self.background.push(task),
             (_, Rank::Boosted) => self.boosted.push(task),
             (_, Rank::Spinning) => self.spinning.push(task),
+            (Task::Vcpu(slot), _) if self.minders.push(slot) => {}
             _ => self.queues.push(task, rank),
         }
+    }
+
+    /// A worker is about to run a vCPU, which should come back to it after a wait, or need not.
+    pub fn mind(&self, worker: &Runner, slot: Option<usize>) {
+        self.minders.assign(worker.cursor.number, slot);
     }
 
     pub fn new_quantum(&self, worker: &Runner) -> Quantum {
@@ -169,7 +180,7 @@ impl Scheduler {
     }
 
     pub fn has_work(&self, guest_may_run: bool) -> bool {
-        self.has_staging() || guest_may_run && (self.has_guest_work() || !self.spinning.is_empty())
+        self.has_staging() || guest_may_run && (self.has_guest_work() || !self.minders.are_idle() || !self.spinning.is_empty())
     }
 
     pub fn has_staging(&self) -> bool {
@@ -223,6 +234,9 @@ impl Scheduler {
                 return Some(spinner);
             }
         }
+        if let Some(slot) = self.minders.pop_neglected(&mut worker.looks_at_minders) {
+            self.queues.push(Task::Vcpu(slot), Rank::Pinning);
+        }
         let is_queue_empty = self.queues.begin_turn(&mut worker.cursor);
         if let Some(Kept { task, rank, .. }) = worker.kept.take() {
             self.queues.adopt(&worker.cursor, task);
@@ -237,7 +251,8 @@ impl Scheduler {
         if first.is_some() || !guest_may_run {
             return first;
         }
-        let busy = self.queues.pop(&mut worker.cursor).or_else(|| self.background.pop());
+        let minded = self.minders.pop_own(worker.cursor.number).map(Task::Vcpu);
+        let busy = minded.or_else(|| self.queues.pop(&mut worker.cursor)).or_else(|| self.background.pop());
         busy.or_else(|| self.spinning.pop()).or_else(|| self.boosted.pop())
     }
 

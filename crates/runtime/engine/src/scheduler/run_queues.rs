@@ -41,7 +41,7 @@ struct RunQueue {
 /// What one worker remembers of the queues.
 #[derive(Debug, Default)]
 pub(super) struct Cursor {
-    number: usize,
+    pub number: usize,
     turns: u32,
     fruitless_tries: u32,
     term: Term,
