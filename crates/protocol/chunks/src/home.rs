@@ -230,7 +230,8 @@ impl<F: FarPage> Home<F> {
             let (held, new) = (Hold::of(&prepared.meeting(change)?), Hold::of(change));
             let is_overdrawn =
                 |it: &Counter| held.counted.contains(it.words) && !self.keeps_bounds(change.line, it, line);
-            (held.forbids(&new) || new.forbids(&held) || change.counters.iter().any(is_overdrawn)).then_some(*holder)
+            (held.forbids(&new) || new.forbids(&held) || change.counters.iter().any(is_overdrawn))
+                .then_some(*holder)
         })
     }
 

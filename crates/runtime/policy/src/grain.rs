@@ -246,7 +246,7 @@ impl Grains {
 
     /// Some node calls for chunks.
     pub(crate) fn on_call_for_chunks(&self) {
-        if !self.is_gathered {
+        if !self.is_gathered && self.usage == LineUse::Chunks {
             self.renting.join();
         }
     }

@@ -162,6 +162,10 @@ impl Placer {
         self.tallies.lock().last
     }
 
+    pub(crate) fn calls_for_chunks(&self) -> bool {
+        self.tallies.lock().steering.calls_for_chunks()
+    }
+
     /// Where the vCPUs are to be after the next cut: gathered, or else on these hosts, or else where the view says.
     pub fn next(&self) -> (Placement, Option<Hosts>) {
         let tallies = self.tallies.lock();

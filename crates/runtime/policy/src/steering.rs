@@ -7,6 +7,9 @@
 //! A trial that fails is not repeated for a long while, unless earlier spreading has saved enough time to pay for it. So a program
 //! whose phases differ is followed closely, and one that never gains is seldom disturbed.
 //!
+//! Spread vCPUs use chunks if they were fetching lines, or if they wrote pages all over and now fight for them. They are gathered again as
+//! soon as one node has cores enough.
+//!
 //! The sum of instructions can hide a vCPU that stands still while others run loops of their own. So one that fighting has *stalled*
 //! gathers them, however fast the rest are.
 //!
@@ -53,6 +56,14 @@ const SLOW_LINK_MEMORY: u64 = 2000 * MILLISECOND;
 const LONGEST_FIGHT: u64 = 400 * MILLISECOND;
 const LEAST_STAY_AFTER_STALL: u64 = 10_000 * MILLISECOND;
 const LONG_LULL: u64 = 3000 * MILLISECOND;
+/// vCPUs that run chunks are gathered after a lull of this length.
+const SHORT_LULL: u64 = 200 * MILLISECOND;
+/// Chunks empty the gathered node's cache, which costs seconds if the table soon fits again. So lines must first have been
+/// fetched for this long, or for half of the time since the vCPUs were gathered.
+const BUSY_BEFORE_CHUNKS: u64 = 4000 * MILLISECOND;
+/// A guest writes *all over* if its epochs write a page for so many instructions, and so many pages in a window.
+const INSTRUCTIONS_PER_WRITTEN_PAGE: u64 = 20_000;
+const LEAST_WRITTEN_PAGES: u64 = 1024;
 /// The speed to beat is the best lately, so that a passing stall does not flatter a trial. It fades over this long.
 const MEMORY: u64 = 4000 * MILLISECOND;
 
@@ -146,6 +157,9 @@ pub struct Steering {
     is_busy_with_lines: bool,
     /// Whether gathered vCPUs can have the other nodes' cores too, as long as they use whole pages.
     lends: bool,
+    /// For how long the windows have been so, and when the vCPUs were last gathered or spread.
+    busy_for: u64,
+    switched_at: u64,
     trial: Option<Trial>,
     /// How long the vCPUs were kept gathered after the last stall.
     stay_after_stall: u64,
@@ -162,6 +176,9 @@ struct Trial {
     rival_speed: u64,
     /// How many times the usual time it is given.
     patience: u64,
+    /// Whether gathered vCPUs wrote all over, and whether they have been told to use chunks since.
+    wrote_all_over: bool,
+    has_turned_to_chunks: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -207,8 +224,9 @@ impl Tally {
     /// Adds the next epoch.
     fn extend(&mut self, next: Self) {
         let elapsed = self.elapsed.saturating_add(next.elapsed);
+        let written_pages = self.written_pages.saturating_add(next.written_pages);
         self.merge(next);
-        (self.elapsed, self.offer) = (elapsed, next.offer);
+        (self.elapsed, self.written_pages, self.offer) = (elapsed, written_pages, next.offer);
     }
 
     /// On a slow link, an interrupt from another node's devices takes a dozen round trips, and a move takes seconds of
@@ -247,6 +265,10 @@ impl Tally {
     /// Whether one node's cores hardly wait for anything, and so can do no more.
     fn fills_one_node(&self) -> bool {
         !self.relies_on_lines && self.running > self.one_node() - self.one_node() / 6
+    }
+
+    fn writes_all_over(&self) -> bool {
+        self.written_pages >= LEAST_WRITTEN_PAGES.max(self.instructions / INSTRUCTIONS_PER_WRITTEN_PAGE)
     }
 
     /// Whether more vCPUs have work than one node has cores.
@@ -316,6 +338,11 @@ impl Steering {
         }
     }
 
+    /// Whether the vCPUs should use chunks, though no node may be fetching lines yet.
+    pub fn calls_for_chunks(&self) -> bool {
+        self.trial.is_some_and(|trial| trial.has_turned_to_chunks)
+    }
+
     /// What the next view should know.
     pub fn lesson(&self) -> Option<Lesson> {
         let winner = self.winner.filter(|winner| winner.is_gathered)?;
@@ -344,7 +371,11 @@ impl Steering {
 
     fn consider(&mut self, window: &Tally) {
         let faded = self.best_speed - self.best_speed.saturating_mul(window.elapsed.min(MEMORY)) / MEMORY;
-        self.best_speed = if self.placement.is_some() { window.speed().max(faded) } else { window.speed() };
+        self.best_speed = if self.placement.is_some() && !window.is_busy_with_lines {
+            window.speed().max(faded)
+        } else {
+            window.speed()
+        };
         self.note_lines(window);
         self.note_lull(window);
         self.note_savings(window);
@@ -352,14 +383,24 @@ impl Steering {
         {
             winner.stays_until = winner.stays_until.max(self.now + STAY_AFTER_REPAIR);
         }
+        if self.placement.is_none()
+            && window.relies_on_lines
+            && window.offer.is_some()
+            && self.lull >= SHORT_LULL
+        {
+            self.winner = None;
+            return self.switch(window);
+        }
         let has_stayed = self.winner.is_none_or(|winner| self.now >= winner.stays_until);
         // Thrashing can cost a hundred times the speed, and so does not wait for the end of a stay.
         let has_collapsed = self.winner.is_some_and(|winner| window.speed() < winner.loser_speed / 2);
         let is_in_slow_exchange =
             self.now < self.exchange_lasts_until && (window.is_link_slow || window.is_host_loaded);
+        let may_soon_fit = window.relies_on_lines
+            && self.busy_for < BUSY_BEFORE_CHUNKS.min((self.now - self.switched_at) / 2);
         let is_promising = match self.placement {
-            Some(_) if is_in_slow_exchange || self.lends => false,
-            Some(_) => has_stayed && window.lacks_cores(),
+            Some(_) if is_in_slow_exchange || self.lends || may_soon_fit => false,
+            Some(_) => (has_stayed || has_collapsed && self.is_busy_with_lines) && window.lacks_cores(),
             None if self.best_gathered_speed > 0 && window.speed() > self.best_gathered_speed => false,
             None => (has_stayed || has_collapsed) && (window.is_thrashing() || window.only_waits_for_lines()),
         };
@@ -368,7 +409,13 @@ impl Steering {
             let stay = self.winner.filter(|_| window.relies_on_lines).map_or(0, |winner| winner.stay);
             let least = if self.is_busy_with_lines && self.placement.is_some() { MOST_PATIENCE } else { 1 };
             let patience = (stay / (STAY_PER_TRIAL * SHORTEST_TRIAL)).clamp(least, MOST_PATIENCE);
-            self.trial = Some(Trial { began: self.now, rival_speed: self.best_speed, patience });
+            self.trial = Some(Trial {
+                began: self.now,
+                rival_speed: self.best_speed,
+                patience,
+                wrote_all_over: self.placement.is_some() && window.writes_all_over(),
+                has_turned_to_chunks: false,
+            });
             self.switch(window);
         } else if self.placement.is_some() && (window.is_link_slow || may_follow_room) {
             self.placement = window.offer.map(|offer| offer.node);
@@ -378,12 +425,16 @@ impl Steering {
     /// Spread vCPUs use lines in chunks, so that gathering has won on whole pages says nothing.
     fn note_lines(&mut self, window: &Tally) {
         self.is_busy_with_lines = window.is_busy_with_lines && window.lacks_cores();
+        self.busy_for = if window.relies_on_lines && window.lacks_cores() {
+            self.busy_for.saturating_add(window.elapsed)
+        } else {
+            0
+        };
         if self.is_busy_with_lines
             && let Some(winner) = self.winner.as_mut().filter(|it| it.is_gathered && !it.was_busy_with_lines)
         {
             let stays_until = winner.stays_until.min(self.now + SHORTEST_STAY);
             *winner = Winner { was_busy_with_lines: true, stay: SHORTEST_STAY, stays_until, ..*winner };
-            self.best_speed = window.speed();
         }
     }
 
@@ -403,7 +454,8 @@ impl Steering {
         }
     }
 
-    fn judge(&mut self, Trial { began, rival_speed, patience }: Trial, window: &Tally) {
+    fn judge(&mut self, trial: Trial, window: &Tally) {
+        let Trial { began, rival_speed, patience, .. } = trial;
         let (took, is_gathered) = (self.now - began, self.placement.is_some());
         let is_warming_up =
             window.speed() > rival_speed / 4 && window.speed() - window.speed() / 8 > self.last_speed;
@@ -412,6 +464,8 @@ impl Steering {
             && if is_gathered { window.fills_one_node() } else { window.is_hopeless(rival_speed) };
         if window.speed() > rival_speed || is_gathered && !window.lacks_cores() {
             self.end_trial(took, window.speed(), rival_speed);
+        } else if trial.wrote_all_over && !trial.has_turned_to_chunks && window.is_thrashing() {
+            self.trial = Some(Trial { patience: MOST_PATIENCE, has_turned_to_chunks: true, ..trial });
         } else if is_hopeless || took >= patience * LONGEST_TRIAL {
             self.switch(window);
             self.end_trial(took, rival_speed, window.speed());
@@ -419,6 +473,7 @@ impl Steering {
     }
 
     fn switch(&mut self, window: &Tally) {
+        self.switched_at = self.now;
         self.placement = window.offer.filter(|_| self.placement.is_none()).map(|offer| offer.node);
     }
 

@@ -154,7 +154,9 @@ impl Chunker {
 
     pub fn begin(&mut self, hart: &Hart, now: Duration) {
         assert!(hart.may_be_tentative(), "only a program with paging runs in chunks");
-        if now >= self.swept_at.0 + SWEEP_INTERVAL || self.ticket.serial.wrapping_sub(self.swept_at.1) >= REQUESTS_PER_SWEEP {
+        if now >= self.swept_at.0 + SWEEP_INTERVAL
+            || self.ticket.serial.wrapping_sub(self.swept_at.1) >= REQUESTS_PER_SWEEP
+        {
             self.sweep(now);
         }
         let chunk = Chunk {

@@ -10,6 +10,9 @@ use spanvm_memory::{LineBytes, LineCache, sparse_table};
 use spanvm_policy::Conflicts;
 use spanvm_units::{Access, Footprint, LineNumber, NodeId, PageNumber, Rights, Use, Words};
 
+/// A line that a second chunk has used stays through so many sweeps.
+const REUSED_LINES_SWEEPS: u8 = 6;
+
 pub(crate) struct Peeked {
     cache: LineCache,
     /// One for each way that has had a line since the last sweep, in the order in which they came.
@@ -23,16 +26,21 @@ pub(crate) struct Peeked {
 struct Copy {
     seen: LineWords,
     way: usize,
-    /// How many chunks have committed with it, and whether one has since the last sweep.
-    commits: u8,
-    is_recent: bool,
+    /// Whether a chunk has committed with it, and through how many more sweeps it stays.
+    was_used: bool,
+    sweeps_left: u8,
 }
 
 impl Peeked {
     pub fn new(lines: usize) -> Self {
         let cache = LineCache::with_footprints(lines).expect("the host has room for a cache of lines");
         assert!(cache.ways() < u16::MAX.into());
-        Self { positions: sparse_table(cache.ways()), cache, copies: Vec::new(), slacks: FxHashMap::default() }
+        Self {
+            positions: sparse_table(cache.ways()),
+            cache,
+            copies: Vec::new(),
+            slacks: FxHashMap::default(),
+        }
     }
 
     pub fn cache(&self) -> &LineCache {
@@ -47,7 +55,7 @@ impl Peeked {
         }
         conflicts.rights_to(line).inspect(|&rights| self.cache.restrict(way, rights));
         self.cache.frame(way).write(bytes);
-        let copy = Copy { seen: bytemuck::cast(*bytes), way, commits: 0, is_recent: false };
+        let copy = Copy { seen: bytemuck::cast(*bytes), way, was_used: false, sweeps_left: 0 };
         if let Some(position) = self.positions[way].checked_sub(1) {
             self.copies[usize::from(position)] = copy;
         } else {
@@ -105,10 +113,12 @@ impl Peeked {
 
     /// Whether the open chunk seems to have taken a lock, and not to have given it up.
     pub fn holds_lock(&self) -> bool {
-        self.cache.last_lock().filter(|&(way, _)| self.cache.footprint(way).is_some()).is_some_and(|(way, word)| {
-            let now = content(&self.cache, way)[word];
-            self.seen(way)[word] == 0 && now != 0 && HELD_LOCK.contains(&(now as i32))
-        })
+        self.cache.last_lock().filter(|&(way, _)| self.cache.footprint(way).is_some()).is_some_and(
+            |(way, word)| {
+                let now = content(&self.cache, way)[word];
+                self.seen(way)[word] == 0 && now != 0 && HELD_LOCK.contains(&(now as i32))
+            },
+        )
     }
 
     /// What the open chunk has done, for each home.
@@ -134,7 +144,9 @@ impl Peeked {
             }
             cache.clear_footprint(copy.way);
             cache.restrict(copy.way, Access::Write.into());
-            (copy.commits, copy.is_recent) = (copy.commits.saturating_add(has_committed.into()), true);
+            if has_committed && std::mem::replace(&mut copy.was_used, true) {
+                copy.sweeps_left = REUSED_LINES_SWEEPS;
+            }
             if !may_stay {
                 cache.assign(copy.way, None);
             }
@@ -148,8 +160,8 @@ impl Peeked {
     /// Keeps only the lines that the open chunk has used, that a runahead has come to, or that chunks keep using.
     pub fn sweep(&mut self) {
         let (cache, mut kept) = (&self.cache, 0);
-        self.copies.retain_mut(|Copy { way, commits, is_recent, .. }| {
-            let is_regular = std::mem::take(is_recent) && *commits > 1;
+        self.copies.retain_mut(|Copy { way, sweeps_left, .. }| {
+            let is_regular = std::mem::replace(sweeps_left, sweeps_left.saturating_sub(1)) > 0;
             let stays = cache.take_foreseen_in(*way) || is_regular || cache.footprint(*way).is_some();
             kept += u16::from(stays);
             self.positions[*way] = if stays { kept } else { 0 };

@@ -239,7 +239,9 @@ impl Run<'_> {
             None => {
                 // An item often goes on in the next line, which costs far less than another round trip.
                 let next = Some(LineNumber(line.0 + 1)).filter(|next| next.page() == line.page());
-                Need::Lines([(line, access)].into_iter().chain(next.map(|next| (next, Access::Read))).collect())
+                Need::Lines(
+                    [(line, access)].into_iter().chain(next.map(|next| (next, Access::Read))).collect(),
+                )
             }
         })
     }

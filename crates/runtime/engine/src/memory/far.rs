@@ -150,7 +150,9 @@ impl Call<'_> {
             content.inspect(|content| *bytes = content.bytes(line));
         }
         drop(far);
-        for (((line, bytes), &(_, access)), _) in shown.iter_mut().zip(lines).zip(pages).filter(|it| it.1.is_none()) {
+        for (((line, bytes), &(_, access)), _) in
+            shown.iter_mut().zip(lines).zip(pages).filter(|it| it.1.is_none())
+        {
             *bytes = self.change(line.page(), |shard| {
                 shard.want_for_chunks(line.page(), access);
                 Content(shard.home.frame(line.page())).bytes(line)
@@ -202,7 +204,9 @@ impl Call<'_> {
         let changes = Vec::from_iter(proposal.changes().filter(Change::writes));
         let lines = changes.iter().map(|change| (change.line, Access::Write));
         let pages = self.memory.common.far.0.lock().pages_of(lines);
-        let mut order = Vec::from_iter(changes.iter().enumerate().map(|(at, it)| (self.shard_of(it.line.page()) as u32, at as u32)));
+        let mut order = Vec::from_iter(
+            changes.iter().enumerate().map(|(at, it)| (self.shard_of(it.line.page()) as u32, at as u32)),
+        );
         order.sort_unstable_by_key(|&(shard, _)| shard);
         let mut undo_bytes = 0;
         for run in order.chunk_by(|a, b| a.0 == b.0) {

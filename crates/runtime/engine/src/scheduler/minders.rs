@@ -49,7 +49,8 @@ impl Minders {
     pub fn pop_neglected(&self, looks: &mut u32) -> Option<usize> {
         let mut awaited = self.0.iter().filter(|minder| !minder.ready.is_empty()).peekable();
         *looks = if awaited.peek().is_some() { *looks + 1 } else { 0 };
-        let neglectful = awaited.find(|it| *looks >= LOOKS_BEFORE_TAKING || it.slot.load(Relaxed) == NOBODY)?;
+        let neglectful =
+            awaited.find(|it| *looks >= LOOKS_BEFORE_TAKING || it.slot.load(Relaxed) == NOBODY)?;
         *looks = 0;
         neglectful.ready.pop()
     }

@@ -180,7 +180,9 @@ impl Scheduler {
     }
 
     pub fn has_work(&self, guest_may_run: bool) -> bool {
-        self.has_staging() || guest_may_run && (self.has_guest_work() || !self.minders.are_idle() || !self.spinning.is_empty())
+        self.has_staging()
+            || guest_may_run
+                && (self.has_guest_work() || !self.minders.are_idle() || !self.spinning.is_empty())
     }
 
     pub fn has_staging(&self) -> bool {
