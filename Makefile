@@ -106,10 +106,6 @@ test: lint all fuzzers planted
 test-gigabytes: programs linux
 	$(GIGABYTES)
 
-# Apart from the other tests, because chunks are off by default, and these take minutes.
-test-chunks: programs guests
-	target/release/spanvm-verify chunk-counter chunk-litmus chunk-upsets gathered-chunk-upsets
-
 # Apart from the other tests, because installing its image's packages takes minutes.
 test-tools: programs tools
 	cargo test --locked -p spanvm-acceptance --test command -- --ignored programs::
@@ -150,5 +146,5 @@ protocol: packages
 clean:
 	rm -rf build target fuzz/target
 
-.PHONY: all programs guests packages qemu fuzzers toy linux pooled tools sysroot stock-linux planted lint check audit test test-gigabytes test-chunks test-tools test-services test-models promises prove-promises demo install deb protocol clean
+.PHONY: all programs guests packages qemu fuzzers toy linux pooled tools sysroot stock-linux planted lint check audit test test-gigabytes test-tools test-services test-models promises prove-promises demo install deb protocol clean
 .DELETE_ON_ERROR:

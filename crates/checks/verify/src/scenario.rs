@@ -460,11 +460,6 @@ impl Scenario {
         if self.paths.contains(&"gatherings") { self } else { Self { shape: spread(self.shape), ..self } }
     }
 
-    /// Whether its nodes use chunks wherever they can.
-    pub fn is_in_chunks(&self) -> bool {
-        self.shape.lines == in_chunks(self.shape).lines
-    }
-
     /// The scenario of that name.
     pub fn named(name: &str) -> Option<Self> {
         SCENARIOS.iter().find(|scenario| scenario.name == name).copied()

@@ -9,7 +9,7 @@
 //! never pays enough for any page, while stacks, hot words and whatever is read in order soon do.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU8, AtomicU16, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU16, AtomicU64};
 use std::time::Duration;
 
 use spanvm_memory::sparse_table;
@@ -57,16 +57,13 @@ pub enum Grain {
 pub enum LineUse {
     /// It does not.
     Never,
-    /// When its cache is too small.
+    /// When its cache is too small. Spread programs leave the lines at their homes, and use them in chunks.
     #[default]
     Adaptive,
     /// For three pages in four, and for the others unless they have been bought since they last changed hands. This is for tests.
     Eager,
-    /// As `Adaptive`, but spread vCPUs leave the lines at their homes, and use them in chunks that commit by value.
-    ///
-    /// It gives a table that fits in no node the cores of all. It is off until its fault scenarios are in `make test` and it
-    /// wins on every assembler. Turn it on for threads that update one large table. See `journal/chunks.md`.
-    Chunks,
+    /// As `Adaptive`, but with no chunks. This is for measuring what they are worth: see `journal/chunks.md`.
+    Owned,
     /// As `Eager`, in chunks. This is for tests.
     EagerChunks,
 }
@@ -74,7 +71,7 @@ pub enum LineUse {
 impl LineUse {
     /// Whether lines may be used in chunks.
     pub fn are_in_chunks(self) -> bool {
-        matches!(self, Self::Chunks | Self::EagerChunks)
+        matches!(self, Self::Adaptive | Self::EagerChunks)
     }
 
     fn is_eager(self) -> bool {
@@ -93,6 +90,8 @@ pub struct Grains {
     strikes: Box<[AtomicU8]>,
     regions: Regions,
     is_gathered: bool,
+    /// Whether any vCPU is known to have run a program.
+    pub(crate) has_programs: AtomicBool,
     window_fetches: u64,
     fetches: Fetches,
     /// Whether any page is rented.
@@ -122,6 +121,7 @@ impl Grains {
             strikes: sparse_table(if usage.are_in_chunks() { count } else { 0 }),
             rents: sparse_table(count.min(window_fetches * RENTS_PER_WINDOW_FETCH)),
             is_gathered: false,
+            has_programs: false.into(),
             regions: Regions::new(if usage.are_in_chunks() { ram_pages } else { 0 }),
             window_fetches: window_fetches as u64,
             fetches: Fetches::default(),
@@ -229,24 +229,24 @@ impl Grains {
     /// none is recalled, and they have no time to spare for commits.
     pub fn are_far(&self) -> bool {
         self.usage == LineUse::EagerChunks
-            || self.usage == LineUse::Chunks && !self.is_gathered && self.renting.is_on()
+            || self.may_use_chunks() && !self.is_gathered && self.renting.is_on()
     }
 
     /// Whether this node fetches so many lines that the vCPUs should try chunks, or go on with them.
     pub fn calls_for_chunks(&self) -> bool {
-        self.usage == LineUse::Chunks && self.renting.is_busy()
+        self.may_use_chunks() && self.renting.is_busy()
     }
 
     /// A slice has ended after so many instructions, since it had decompressed so many copies.
     pub fn on_full_slice(&self, copies: usize, instructions: u64) {
-        if self.usage == LineUse::Chunks {
+        if self.may_use_chunks() {
             self.renting.on_full_slice(copies, instructions);
         }
     }
 
     /// Some node calls for chunks.
     pub(crate) fn on_call_for_chunks(&self) {
-        if !self.is_gathered && self.usage == LineUse::Chunks {
+        if !self.is_gathered && self.may_use_chunks() {
             self.renting.join();
         }
     }
@@ -279,6 +279,11 @@ impl Grains {
     /// Whether a page is served by the line because it seems to be shared falsely.
     pub fn is_split(&self, page: PageNumber) -> bool {
         self.splits.has(page)
+    }
+
+    /// Only programs run in chunks, so a guest that has none owns its lines.
+    fn may_use_chunks(&self) -> bool {
+        self.usage == LineUse::Adaptive && self.has_programs.load(Relaxed)
     }
 
     /// Says whether the page has just been bought.
@@ -367,11 +372,9 @@ impl std::str::FromStr for LineUse {
             "never" => Ok(Self::Never),
             "adaptive" => Ok(Self::Adaptive),
             "eager" => Ok(Self::Eager),
-            "chunks" => Ok(Self::Chunks),
+            "owned" => Ok(Self::Owned),
             "eager-chunks" => Ok(Self::EagerChunks),
-            _ => {
-                Err(format!("lines are used never, adaptive, eager, chunks or eager-chunks, and not {name}"))
-            }
+            _ => Err(format!("lines are used never, adaptive, owned, eager or eager-chunks, and not {name}")),
         }
     }
 }
