@@ -65,10 +65,9 @@ pub struct Home<F> {
 struct Hold {
     read: Words,
     stored: Words,
-    /// The words of its counters: all of them, those that it changes, those that have a bound, and the wide ones.
+    /// The words of its counters: all of them, those that it changes, and the wide ones.
     counted: Words,
     added: Words,
-    bounded: Words,
     wide: Words,
 }
 
@@ -258,7 +257,6 @@ impl Hold {
             stored: change.stored,
             counted: words(|_| true),
             added: change.added(),
-            bounded: words(|counter| counter.bound.is_some()),
             wide: words(|counter| counter.words.len() == 2),
         }
     }

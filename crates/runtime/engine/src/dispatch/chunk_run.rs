@@ -237,10 +237,10 @@ impl Run<'_> {
                 self.run_ahead(Some((line, access)), plan.is_deep())
             }
             None => {
-                // An item often goes on in the next line, which costs far less than another round trip.
+                // An item often goes on in the next line, which costs far less than another round trip. The last gets a way for sure.
                 let next = Some(LineNumber(line.0 + 1)).filter(|next| next.page() == line.page());
                 Need::Lines(
-                    [(line, access)].into_iter().chain(next.map(|next| (next, Access::Read))).collect(),
+                    next.map(|next| (next, Access::Read)).into_iter().chain([(line, access)]).collect(),
                 )
             }
         })
