@@ -7,7 +7,7 @@ use spanvm_units::PageNumber;
 
 #[test]
 fn a_page_map_agrees_with_a_plain_map_whether_pages_are_in_chunks_or_not() {
-    let (mut compact, mut plain) = (PageMap::default(), BTreeMap::new());
+    let (mut compact, mut plain) = (PageMap::<_>::default(), BTreeMap::new());
     let mut random = 1u64;
     for step in 0..200_000u64 {
         random = random.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
