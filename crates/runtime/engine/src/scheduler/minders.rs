@@ -20,7 +20,7 @@ struct Minder {
 
 impl Minders {
     pub fn new(workers: usize) -> Self {
-        Self((0..workers).map(|_| Minder { slot: NOBODY.into(), ready: SegQueue::new() }).collect())
+        Self((0..workers).map(|_| Minder { slot: NOBODY.into(), ready: SegQueue::default() }).collect())
     }
 
     /// A worker minds this vCPU from now on, or none.
