@@ -32,6 +32,10 @@ pub struct Readings {
     pub busiest_page_copies: u64,
     /// The most pages that it has yet to rebuild or to seed, before the guest is protected.
     pub rebuild_pages: u64,
+    /// The sum of those over all members, at the last cut.
+    pub repair_pages: u64,
+    /// How long they will take, if that can be told.
+    pub repair_time: Option<Duration>,
     /// How long ago the last commit was cut, which is the work that a failure would undo.
     pub checkpoint_age: Option<Duration>,
 }

@@ -35,7 +35,7 @@ pub use excerpt::{Excerpt, Holding};
 pub use home_store::{Action, HomeStore, Message, StagedShard};
 pub use pace::{Awaited, Pace};
 pub use piece::Piece;
-pub use repair::{Answer, Purpose, Read, ReadWindow};
+pub use repair::{Answer, Purpose, Read, ReadWindow, RepairProgress};
 
 /// A message that a correct peer cannot have sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

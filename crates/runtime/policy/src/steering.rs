@@ -96,6 +96,8 @@ pub struct Tally {
     pub has_exchange: bool,
     /// The most pages that one node wrote.
     pub written_pages: u64,
+    /// How many pages the repair has yet to read, on all nodes.
+    pub pages_to_repair: u64,
     /// Whether some node was getting through its misses by the line.
     pub relies_on_lines: bool,
     /// Whether some node was fetching so many that all should.
@@ -206,6 +208,7 @@ impl Tally {
         self.is_output_pressing |= other.is_output_pressing;
         self.has_exchange |= other.has_exchange;
         self.written_pages = self.written_pages.max(other.written_pages);
+        self.pages_to_repair = self.pages_to_repair.saturating_add(other.pages_to_repair);
         self.relies_on_lines |= other.relies_on_lines;
         self.is_busy_with_lines |= other.is_busy_with_lines;
         self.offer = self.offer.max(other.offer);

@@ -1,7 +1,7 @@
 //! Asking nodes how things stand, when any of them may be dead, paused or behind the times.
 //!
 //! Each node is asked again and again by a thread of its own, so a silent one costs nothing. A large cluster is
-//! not asked all at once: the circle widens for as long as the caller keeps listening.
+//! not asked all at once: the circle widens for as long as the caller keeps listening, and with each node that has no guest.
 
 use std::collections::{HashSet, VecDeque};
 use std::net::SocketAddr;
@@ -85,7 +85,8 @@ impl Canvass {
             self.widen();
         }
         let sighting = self.sightings.recv_timeout(wait.min(INTERVAL)).ok()?;
-        if self.heard.insert(sighting.address) && sighting.answer.is_err() {
+        let has_guest = sighting.answer.as_ref().is_ok_and(|node| node.activity.run().is_some());
+        if self.heard.insert(sighting.address) && !has_guest {
             self.widen();
         }
         Some(sighting)

@@ -12,7 +12,7 @@ use spanvm_control::{Activity, CallError, Description, GuestState, GuestStatus, 
 use spanvm_disk::RunId;
 use spanvm_transport::{ConnectionError, Keys};
 use spanvm_units::{NodeId, ViewId};
-use spanvm_watch::Report;
+use spanvm_watch::{Repair, Report};
 
 use crate::canvass::Canvass;
 use crate::dismissal::is_decisive;
@@ -170,10 +170,6 @@ impl Survey {
                 // Only a node that hangs knows why it is silent.
                 let awaited = best.awaited.iter().filter_map(|&node| best.roster.member(node));
                 awaited.for_each(|member| _ = canvass.ask(member.address));
-                // Each member knows only its own part of a repair.
-                if best.state == GuestState::Running && best.roster.protect && !best.protected {
-                    best.roster.assignments.iter().for_each(|it| _ = canvass.ask(it.member.address));
-                }
                 deadline = deadline.min(Instant::now() + SECOND_OPINION);
             }
         }
@@ -370,6 +366,7 @@ impl Survey {
         let mut report = Report {
             protected: status.protected && stall.is_none(),
             survives: if stall.is_none() { status.survives } else { 0 },
+            repair: Repair::of(readings),
             epoch: status.epoch,
             checkpoint_age_seconds: readings.checkpoint_age.map(|age| age.as_secs_f64()),
             failovers: status.failovers,

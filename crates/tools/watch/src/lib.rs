@@ -11,7 +11,7 @@ mod words;
 
 pub use findings::{Findings, NodeProfile};
 pub use flame::FlameGraph;
-pub use report::{Dials, NodeReport, Output, Report};
+pub use report::{Dials, NodeReport, Output, Repair, Report};
 pub use room::{ROOM_SCRIPT, Room};
 pub use summary::Summary;
 pub use top::Top;

@@ -63,6 +63,10 @@ impl Page {
             "1 if the guest would survive the loss of a node",
             [alone(report.protected.into())],
         );
+        let left = report.repair.map_or(0, |repair| repair.bytes_left);
+        self.gauge("repair_left_bytes", "The most that all nodes have yet to rebuild", [alone(left as f64)]);
+        let time = report.repair.and_then(|repair| repair.seconds_left).map(|seconds| alone(seconds as f64));
+        self.gauge("repair_left_seconds", "How long that will take", time);
         self.gauge("lost", "1 if the guest has stopped because its nodes died", [alone(report.lost.into())]);
         self.gauge("view", "The current view", [alone(report.view.0.into())]);
         self.gauge("epoch", "The last commit", [alone(report.epoch.0 as f64)]);

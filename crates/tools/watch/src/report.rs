@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use spanvm_control::{Assignment, Backlog, GuestState, Roster, Usage};
-use spanvm_profile::{Count, Doing, Tally};
+use spanvm_profile::{Count, Doing, Readings, Tally};
 use spanvm_units::{Epoch, NodeId, PAGE_BYTES, ViewId};
 
 use crate::Room;
@@ -22,6 +22,8 @@ pub struct Report {
     pub protected: bool,
     /// How many nodes it could lose together now.
     pub survives: usize,
+    /// What is left of the repair after a loss, or of the parity that a join or a drain needs.
+    pub repair: Option<Repair>,
     /// Whether it has stopped because its nodes have died, and not because it ended or was told to.
     pub lost: bool,
     /// Whether it has stopped in a snapshot, from which it can go on.
@@ -47,6 +49,35 @@ pub struct Report {
     /// What the guest has left, if it was asked and has answered.
     #[serde(skip)]
     pub rooms: Vec<Room>,
+}
+
+/// What is left of a repair, on all nodes together.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Repair {
+    /// The most that has yet to be read.
+    pub bytes_left: u64,
+    /// How long that will take at the recent rate, unless the repair has only just begun, or stands still.
+    pub seconds_left: Option<u64>,
+}
+
+impl Repair {
+    /// As one member knows it, if anything is left.
+    pub fn of(readings: &Readings) -> Option<Self> {
+        let seconds_left = readings.repair_time.map(|time| time.as_secs().saturating_add(1));
+        (readings.repair_pages > 0)
+            .then(|| Self { bytes_left: in_bytes(readings.repair_pages), seconds_left })
+    }
+}
+
+impl fmt::Display for Repair {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        write!(f, "{} to rebuild", bytes(self.bytes_left as f64))?;
+        match self.seconds_left {
+            Some(seconds @ 0..60) => write!(f, " in about {seconds} s"),
+            Some(seconds) => write!(f, " in about {}", duration(Duration::from_secs(seconds))),
+            None => Ok(()),
+        }
+    }
 }
 
 /// A job's output on its way to the client.
@@ -111,6 +142,7 @@ impl Report {
             state,
             protected: false,
             survives: 0,
+            repair: None,
             lost: false,
             suspended: false,
             view: roster.view,
@@ -157,26 +189,15 @@ impl Report {
         self.detail = Some(self.detail.take().into_iter().chain([trouble]).collect::<Vec<_>>().join(" "));
     }
 
-    /// What is left to do before the guest is protected, on the nodes that answered.
-    pub fn rebuild_bytes(&self) -> u64 {
-        self.nodes
-            .iter()
-            .flat_map(|node| &node.dials)
-            .map(|dials| dials.rebuild_bytes)
-            .fold(0, u64::saturating_add)
-    }
-
     /// The state, and the protection.
     pub(crate) fn headline(&self) -> String {
-        let protection = match self.rebuild_bytes() {
+        let protection = match self.repair {
             _ if self.nodes.is_empty() => return self.state.to_string(),
             _ if self.protected && self.survives > 1 => "protected against two losses".into(),
             _ if self.protected => "protected".into(),
-            left @ 1.. if self.survives > 0 => {
-                format!("survives one more loss, {} to rebuild", bytes(left as f64))
-            }
-            0 => "not protected".into(),
-            left => format!("not protected, {} to rebuild", bytes(left as f64)),
+            Some(repair) if self.survives > 0 => format!("survives one more loss, {repair}"),
+            Some(repair) => format!("not protected, {repair}"),
+            None => "not protected".into(),
         };
         format!("{}, {protection}", self.state)
     }

@@ -186,6 +186,19 @@ fn client_leaves_a_node_that_is_cut_off_from_its_peers() {
 }
 
 #[test]
+fn large_cluster_without_a_guest_is_idle_and_not_frozen() {
+    let sandbox = Sandbox::new();
+    let mut cluster = Cluster::new(&sandbox);
+    (0..64).for_each(|_| cluster.add(&sandbox, "127.0.0.1:0", "--node-memory 32M"));
+    let mut status = Command::new(program("spanvm"));
+    status.arg("status").args(cluster.flags().split(' '));
+    let answer = wait_until("every node has answered", || {
+        Some(succeed(&sandbox, &mut status)).filter(|answer| answer.stderr.contains("every node is idle"))
+    });
+    assert_eq!(answer.stdout, "stopped\n");
+}
+
+#[test]
 fn node_that_slept_through_the_end_of_its_guest_becomes_idle() {
     let sandbox = Sandbox::new();
     let cluster = Cluster::of_three(&sandbox);

@@ -12,11 +12,13 @@
 //! - A read of a page that is itself lost waits at its home. [`Sweep`] orders the reads so that no such wait is circular.
 
 mod message;
+mod progress;
 mod sum;
 mod sweep;
 mod window;
 
 pub use message::{Answer, Purpose, Read};
+pub use progress::RepairProgress;
 pub(crate) use sum::{Place, Sum, Term};
 pub(crate) use sweep::{Phase, Source, Sweep};
 pub use window::ReadWindow;

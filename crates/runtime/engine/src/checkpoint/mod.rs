@@ -13,7 +13,9 @@ use spanvm_membership::Staged;
 use spanvm_policy::Heuristic;
 use spanvm_policy::{Report, WINDOW_TICKS};
 use spanvm_profile::Count;
-use spanvm_protection::{self as protection, Awaited, Epochs, Pace, ReadWindow, StagedShard, Step};
+use spanvm_protection::{
+    self as protection, Awaited, Epochs, Pace, ReadWindow, RepairProgress, StagedShard, Step,
+};
 use spanvm_sync::{Level, Mutex};
 use spanvm_units::{Epoch, GuestTime, Lane, NodeId, VcpuId};
 use spanvm_vcpu::Part;
@@ -73,6 +75,7 @@ struct State {
     shards: usize,
     pace: Pace,
     read_window: ReadWindow,
+    repair: RepairProgress,
     markers: Markers,
     kept: Kept,
     /// This node's parts as the cut found them, until all that was in flight to them has come.
@@ -112,6 +115,7 @@ impl Checkpoints {
             shards,
             pace,
             read_window: ReadWindow::new(undo_pages),
+            repair: RepairProgress::default(),
             markers,
             staged_time: kept.time,
             kept,
@@ -240,6 +244,16 @@ impl Checkpoints {
         state.read_window.pages().div_ceil(state.shards)
     }
 
+    /// How far all nodes had got with the repair at the last cut.
+    pub fn repair_progress(&self) -> RepairProgress {
+        self.0.lock().repair
+    }
+
+    /// They have finished it.
+    pub fn handle_repaired(&self) {
+        self.0.lock().repair = RepairProgress::default();
+    }
+
     /// Takes an event, and every step that it allows.
     pub fn handle(&self, node: &LocalNode, event: Event, out: &mut Vec<Effect>) -> Result<(), Refused> {
         let state = &mut *self.0.lock();
@@ -296,6 +310,7 @@ impl State {
                 self.staged_time = node.now();
                 let tally = node.policy.placer.decide(have_moved);
                 node.policy.on_tally(&tally);
+                self.repair.handle_count(tally.pages_to_repair, node.host_time());
                 self.pace.handle_busiest_writer(tally.written_pages);
                 if (tally.has_exchange || tally.has_stall()) && node.policy.uses(Heuristic::Hurry) {
                     self.pace.hurry(tally.is_link_slow);

@@ -240,6 +240,7 @@ impl Dispatcher {
     /// The view's repair is over on every node.
     pub fn drop_degraded(&self) {
         self.memory(|memory| memory.drop_degraded());
+        self.checkpoints.handle_repaired();
     }
 
     /// Stops or restarts the guest's work for the sake of a planned view.
@@ -398,6 +399,7 @@ impl Dispatcher {
             is_link_slow: self.node.policy.working_set.knows_of_slow_link(),
             is_host_loaded: has_vcpus && self.node.cx.host.is_loaded(),
             is_quiesced: self.is_quiescing(),
+            pages_to_repair: if is_repairing { self.memory.rows_left() as u64 } else { 0 },
             ..report.tally
         };
         Report { tally, ..report }

@@ -265,7 +265,9 @@ impl Dispatcher {
         let age = || node.host_time().saturating_sub(self.checkpoints.committed_at());
         readings.checkpoint_age = node.is_protected().then(age);
         if !node.view.inheritances.is_empty() || node.view.stripes.iter().any(|stripe| !stripe.seeded) {
+            let repair = self.checkpoints.repair_progress();
             readings.rebuild_pages = self.memory.rows_left() as u64;
+            (readings.repair_pages, readings.repair_time) = (repair.pages_left(), repair.time_left());
         }
     }
 

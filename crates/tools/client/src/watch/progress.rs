@@ -110,9 +110,7 @@ fn follow_rebuilds(subject: &Subject) -> ! {
     loop {
         thread::sleep(REBUILD_INTERVAL);
         let is_rebuilding = STEPS.lock().contains_key(&Step::Rebuilding);
-        if let Some(left) =
-            is_rebuilding.then(|| status(subject).ok()).flatten().map(|now| now.rebuild_bytes())
-        {
+        if let Some(left) = is_rebuilding.then(|| Some(status(subject).ok()?.repair?.bytes_left)).flatten() {
             STEPS.lock().entry(Step::Rebuilding).and_modify(|(done, total)| {
                 *total = left.max(*total);
                 *done = *total - left;
