@@ -58,3 +58,27 @@ The gains of reading and of even holders were not measured apart.
 **The exhaustive model grew** from 0.8 to 17.8 million states, since answers are now in flight across every step of an epoch. Delivering at once the messages whose order cannot matter,
 and reading both rows of a slab together, leaves 3.2 million. The two models with writes during the repair have demands only in `make test-models`, and a smaller one has them always.
 `protection/tests/repair.rs` tries long columns, and views at any step.
+
+## What a repaired byte costs
+
+An idle toy guest with 2 GB of random bytes lost one of four nodes. The others then read 3.08 GB, and each sent and received 1.03.
+
+| Seconds of a core for each GB, both ends together | |
+|---|---|
+| TCP on loopback | 0.55 |
+| AES-GCM | 0.16 |
+| Reading the page and adding it to its row, which wait for RAM | 0.35 |
+| **The roofline** | **1.05** |
+| Five more copies | 0.2 |
+| The host's first touch of the new parity, which a full node does not pay | 0.2 to 0.6 |
+| Look-ups and polling, none above 0.05 | 0.5 |
+
+So a link of 25 Gbit/s takes about five cores, where three would do. With two cores for each node that repair took 1.7 s, which is four to five times what plain TCP takes for 1.03 GB.
+
+**Random bytes hid the worst case.** A page of pointers or small numbers was encoded and applied byte by byte. A page with three quarters of its words in use now goes verbatim. Without a network and in the cache,
+such a page takes 0.7 to 1.0 µs, against 6.1 to 7.3, and up to four times the bytes. We had expected a gain for random pages too, and found none: 2.5 to 3.2 s from the kill on three cores, against 2.6 to 3.0.
+
+**`repair_vs_floor` stays far above 3.** In a storm of 1.5 GB, with five nodes on three cores, it was 29: 0.5 s to notice the loss, 1.1 s that belonged to the guest, and 1.7 s of repair beside its misses, over a floor of 0.11 s.
+On one machine all nodes' bytes share the cores, while the floor counts one node's. Not built: keeping a stripe that has lost only a parity, where a node is free to take it. Today all of its parities are filled anew.
+
+**`status`** gets the sum of all nodes' parts from the markers' tallies. Asking every member gave too little whenever some answered late.

@@ -26,9 +26,24 @@ impl Changes {
         });
     }
 
+    /// Adds a frame verbatim, unless much of it is zero. Says whether it did.
+    pub(crate) fn push_if_full(&mut self, page: PageNumber, frame: Frame) -> bool {
+        let content = frame.to_bytes();
+        let is_full = delta::is_best_verbatim(&content);
+        if is_full {
+            self.push_record(page, [&delta::VERBATIM, &content]);
+        }
+        is_full
+    }
+
     pub(crate) fn push(&mut self, page: PageNumber, delta: &Delta) {
-        self.0.extend_from_slice([page.0, delta.0.len() as u32].map(u32::to_le_bytes).as_flattened());
-        self.0.extend_from_slice(&delta.0);
+        self.push_record(page, [&delta.0]);
+    }
+
+    fn push_record<const PARTS: usize>(&mut self, page: PageNumber, parts: [&[u8]; PARTS]) {
+        let length = parts.iter().map(|part| part.len() as u32).sum();
+        self.0.extend_from_slice([page.0, length].map(u32::to_le_bytes).as_flattened());
+        parts.iter().for_each(|part| self.0.extend_from_slice(part));
     }
 
     /// Checks records that came from a peer.

@@ -8,6 +8,7 @@
 //! ```
 //!
 //! So one changed byte takes 11, and a whole page 4,168. Deltas of a page may be applied in any order.
+//! A repair may also send a full page *verbatim*, behind a mask of no lines, which takes no work to make or to check.
 //!
 //! This file is part of the wire format: see `make protocol`.
 
@@ -25,6 +26,9 @@ pub(crate) const LONGEST_KEPT_BYTES: usize = PAGE_BYTES * 7 / 8;
 const LINE_BYTES: usize = 64;
 const PAGE_LINES: usize = PAGE_BYTES / LINE_BYTES;
 const DENSE: u8 = 0;
+pub(crate) const VERBATIM: [u8; 8] = [0; 8];
+/// A page with more words that are zero is worth the work of leaving them out.
+const MOST_VERBATIM_ZEROS: usize = PAGE_BYTES / 8 / 4;
 /// Picking out more bytes than this would save little room, and take long.
 const MOST_SPARSE_BYTES: u8 = 24;
 
@@ -109,6 +113,13 @@ impl Delta {
 
 /// As [`Delta::apply`], for a multiple of the bytes of a sound delta.
 pub(crate) fn apply(delta: &[u8], factor: Factor, frame: Frame) {
+    if let Some(changes) = verbatim(delta) {
+        // One copy has many of the frame's lines on their way from RAM at once.
+        let mut page = frame.to_bytes();
+        let lines = page.as_chunks_mut().0.iter_mut().zip(changes.as_chunks().0);
+        lines.for_each(|(line, change)| xor(line, &factor.times(*change)));
+        return frame.write(0, &page);
+    }
     for (number, change) in Lines::of(delta) {
         let start = number * LINE_BYTES;
         match change {
@@ -126,9 +137,20 @@ pub(crate) fn apply(delta: &[u8], factor: Factor, frame: Frame) {
 
 /// Checks that bytes are exactly one delta.
 pub(crate) fn check(delta: &[u8]) -> Result<(), Violation> {
+    if verbatim(delta).is_some() {
+        return Ok(());
+    }
     let mut lines = Lines::of(delta);
     while lines.next().is_some() {}
     (lines.numbers == 0 && lines.rest.is_empty()).then_some(()).ok_or(Violation::MalformedDelta)
+}
+
+pub(crate) fn is_best_verbatim(page: &[u8]) -> bool {
+    page.as_chunks().0.iter().filter(|&&word| u64::from_ne_bytes(word) == 0).count() <= MOST_VERBATIM_ZEROS
+}
+
+fn verbatim(delta: &[u8]) -> Option<&PageBytes> {
+    delta.strip_prefix(&VERBATIM)?.try_into().ok()
 }
 
 #[inline(always)]
@@ -175,13 +197,16 @@ impl Change<'_> {
 struct Lines<'a> {
     numbers: u64,
     rest: &'a [u8],
+    is_verbatim: bool,
 }
 
 impl<'a> Lines<'a> {
     fn of(delta: &'a [u8]) -> Self {
+        let is_verbatim = verbatim(delta).is_some();
         match delta.split_first_chunk() {
-            Some((numbers, rest)) => Self { numbers: u64::from_le_bytes(*numbers), rest },
-            None => Self { numbers: 0, rest: delta },
+            Some((_, rest)) if is_verbatim => Self { numbers: u64::MAX, rest, is_verbatim },
+            Some((numbers, rest)) => Self { numbers: u64::from_le_bytes(*numbers), rest, is_verbatim },
+            None => Self { numbers: 0, rest: delta, is_verbatim },
         }
     }
 }
@@ -192,7 +217,7 @@ impl<'a> Iterator for Lines<'a> {
     #[inline(always)]
     fn next(&mut self) -> Option<Self::Item> {
         let number = ones(self.numbers).next()?;
-        let (change, rest) = decode(self.rest)?;
+        let (change, rest) = if self.is_verbatim { decode_dense(self.rest) } else { decode(self.rest) }?;
         (self.numbers, self.rest) = (self.numbers & (self.numbers - 1), rest);
         Some((number, change))
     }
@@ -202,7 +227,7 @@ impl<'a> Iterator for Lines<'a> {
 fn decode(bytes: &[u8]) -> Option<(Change<'_>, &[u8])> {
     let (&words, rest) = bytes.split_first()?;
     if words == DENSE {
-        return rest.split_first_chunk().map(|(line, rest)| (Change::Dense(line), rest));
+        return decode_dense(rest);
     }
     let (mut rest, mut mask) = (rest.iter(), 0);
     for word in ones(words.into()) {
@@ -210,6 +235,11 @@ fn decode(bytes: &[u8]) -> Option<(Change<'_>, &[u8])> {
     }
     let (bytes, rest) = rest.as_slice().split_at_checked(mask.count_ones() as usize)?;
     Some((Change::Sparse(mask, bytes), rest))
+}
+
+#[inline(always)]
+fn decode_dense(bytes: &[u8]) -> Option<(Change<'_>, &[u8])> {
+    bytes.split_first_chunk().map(|(line, rest)| (Change::Dense(line), rest))
 }
 
 #[inline(always)]

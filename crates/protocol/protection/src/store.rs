@@ -111,6 +111,10 @@ impl Store {
     }
 
     fn push_version_before(&self, page: PageNumber, epochs: &[Undo], pages: &mut Changes) {
+        let unchanged = self.frame(page).filter(|_| !epochs.iter().any(|undo| undo.may_have_changed(page)));
+        if unchanged.is_some_and(|frame| pages.push_if_full(page, frame)) {
+            return;
+        }
         Scratch::with(|scratch| {
             self.compare(None, page, epochs, scratch);
             pages.push(page, &scratch.sum);

@@ -306,3 +306,26 @@ fn reads_and_answers_for_misses_may_come_after_the_repair_is_over() {
     }
     assert!(late_answers > 10, "only {late_answers} answers were late");
 }
+
+#[test]
+fn page_of_small_numbers_is_read_verbatim_and_one_of_mostly_zeros_is_not() {
+    for (stride, is_verbatim) in [(8, true), (64, false)] {
+        let (mut cluster, mut most_bytes) = (Cluster::new(1, Medium::Ram), 0);
+        let content: PageBytes = std::array::from_fn(|at| u8::from(at % stride == 0));
+        for page in (0..SLABS).map(|slab| PageNumber(slab * SLAB_PAGES)) {
+            cluster.node(cluster.view.home_of(page)).store.take_back(page, Epoch(1), &content);
+            cluster.writes.push((Epoch(1), page, content));
+        }
+        while cluster.view.inheritances.is_empty() {
+            (0..5000).for_each(|_| cluster.step(false));
+            cluster.lose_a_node();
+        }
+        while !cluster.lanes.is_empty() {
+            let messages = cluster.lanes.values().flatten().flatten();
+            most_bytes = messages.map(|(_, message)| message.repair_bytes()).fold(most_bytes, u64::max);
+            cluster.deliver();
+        }
+        assert_eq!(most_bytes > PAGE_BYTES as u64, is_verbatim);
+        (0..SLABS * SLAB_PAGES).for_each(|page| _ = cluster.checked_content(PageNumber(page)));
+    }
+}
