@@ -69,9 +69,12 @@ The limit is six times the longest gap of the last ten minutes, and at least 0.4
 
 - A keepalive does not count as hearing the peer. Otherwise the lanes to a node whose workers are 0.8 s late would count as stuck.
 - No peer is overdue until this node's disk has passed its test, since the failover relies on those tests.
-- Nobody is given up on early in a repair, a move or a suspension, or beside a bad disk, where a false eviction costs most.
+- Nobody is given up on early with one parity, in a repair, a move or a suspension, or beside a bad disk, where a false eviction costs most.
 
-On real nodes the new view begins 0.48 s after a SIGSTOP of the leader, against 1.65 s. Seven nodes that had been calm were given 15 to 120 busy, forking and allocating processes at once, on their three
+On real nodes the new view begins 0.48 s after a SIGSTOP of the leader, against 1.65 s. A small Linux guest on five nodes and three cores was silent for 0.53, 0.61, 0.69 and 1.01 s, the last two for the loss of the node with its devices.
+Before this and the second parity it was 2.66 s. The rest is cold caches and untranslated code. A storm of 1.5 GB and 80 vCPUs paused for 1.2 s, once.
+
+Seven nodes that had been calm were given 15 to 120 busy, forking and allocating processes at once, on their three
 cores, for 8 s. In seven such runs no peer was ever overdue. An hour of load was run only in the seeded model. Tests that aim a second event at the 1.6 s run without keepalives.
 
 ## What it cannot do

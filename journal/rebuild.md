@@ -78,7 +78,7 @@ So a link of 25 Gbit/s takes about five cores, where three would do. With two co
 **Random bytes hid the worst case.** A page of pointers or small numbers was encoded and applied byte by byte. A page with three quarters of its words in use now goes verbatim. Without a network and in the cache,
 such a page takes 0.7 to 1.0 µs, against 6.1 to 7.3, and up to four times the bytes. We had expected a gain for random pages too, and found none: 2.5 to 3.2 s from the kill on three cores, against 2.6 to 3.0.
 
-**`repair_vs_floor` stays far above 3.** In a storm of 1.5 GB, with five nodes on three cores, it was 29: 0.5 s to notice the loss, 1.1 s that belonged to the guest, and 1.7 s of repair beside its misses, over a floor of 0.11 s.
+**`repair_vs_floor` stays far above 3.** In a storm of 1.5 GB, with five nodes on three cores, it was 29: 0.5 s to notice the loss, 1.1 s that belonged to the guest, and 1.7 s of repair beside its misses, over a floor of 0.11 s. With two parities it was 28.
 On one machine all nodes' bytes share the cores, while the floor counts one node's. Not built: keeping a stripe that has lost only a parity, where a node is free to take it. Today all of its parities are filled anew.
 
 **`status`** gets the sum of all nodes' parts from the markers' tallies. Asking every member gave too little whenever some answered late.

@@ -27,10 +27,11 @@ impl Ledger {
         !self.commits.exposed && self.can_fail_over() && is_covered()
     }
 
-    /// Whether a needless eviction would cost only time: no repair, move or suspension is under way, and no disk is bad.
+    /// Whether a needless eviction would cost only time: both parities are whole, no move or suspension is under way, and no disk is bad.
     pub fn can_afford_false_eviction(&self) -> bool {
         let is_busy = self.unsettled || self.quiescing || self.view.is_held() || self.replicas.is_refilling;
-        self.is_protected() && self.is_redundant() && !is_busy && self.planner.bad_disks.is_empty()
+        let has_both = self.is_protected() && self.spare_parities(&[]) >= Some(2);
+        has_both && !is_busy && self.planner.bad_disks.is_empty()
     }
 
     /// Whether committed output may leave.

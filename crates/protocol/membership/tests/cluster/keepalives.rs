@@ -11,7 +11,7 @@ use crate::world::{Setup, World, ms, secs};
 
 /// A cluster whose nodes have learned each other's usual gaps.
 fn start(setup: Setup) -> World {
-    let mut world = World::start(Setup { has_keepalives: true, ..setup });
+    let mut world = World::start(setup.with_keepalives());
     world.run(secs(4));
     world
 }
@@ -117,6 +117,15 @@ fn nobody_is_given_up_on_early_while_a_disk_is_bad() {
     world.set_disk(bad, true);
     world.run(secs(10));
     assert!(world.status(paused).protected);
+    pause_for(&mut world, paused, ms(1200));
+    assert_untroubled(&mut world);
+}
+
+#[test]
+fn nobody_is_given_up_on_early_if_that_would_leave_the_guest_unprotected() {
+    let mut world = World::start(Setup { has_keepalives: true, ..Setup::new(5, 4) });
+    world.run(secs(10));
+    let paused = world.members()[4];
     pause_for(&mut world, paused, ms(1200));
     assert_untroubled(&mut world);
 }

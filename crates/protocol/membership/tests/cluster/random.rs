@@ -127,7 +127,7 @@ fn nodes_whose_disks_fail_and_mend_too_go_on_once_random_faults_end() {
 
 #[test]
 fn nodes_with_keepalives_go_on_once_random_faults_end() {
-    survive(seeds().step_by(13).map(setup).map(|setup| Setup { has_keepalives: true, ..setup }));
+    survive(seeds().step_by(13).map(setup).map(Setup::with_keepalives));
 }
 
 #[test]

@@ -16,7 +16,7 @@ use spanvm_membership::{
     DrainRefused, Event, Gaps, KEEPALIVE, Member, Membership, Shape, State, Status, View, first_view,
     keepalive_peers,
 };
-use spanvm_units::{DiskNews, NodeId};
+use spanvm_units::{DiskNews, Medium, NodeId, Tolerance};
 
 use self::engine::Engine;
 use self::network::{Link, Network, Packet};
@@ -66,6 +66,12 @@ impl Setup {
             seeding: ms(300)..ms(900),
             has_keepalives: false,
         }
+    }
+
+    /// Keepalives count only beside a second parity.
+    pub fn with_keepalives(self) -> Self {
+        let shape = Shape { tolerance: Tolerance::two_losses(Medium::Ram), ..self.shape };
+        Self { shape, budget_pages: 2 * RAM_PAGES, has_keepalives: true, ..self }
     }
 
     pub fn fits(&self) -> bool {

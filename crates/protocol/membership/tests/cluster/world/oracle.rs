@@ -67,7 +67,7 @@ impl Oracle {
         assert_eq!(resume.epoch.index(), self.commits.len());
         let sources =
             resume.vcpu_sources.iter().zip(&then.hosts).chain([(&resume.devices_source, &then.devices)]);
-        sources.for_each(|(source, host)| assert!(source == host || *source == then.backups[host]));
+        sources.for_each(|(source, host)| assert!(then.keepers_of(*host).any(|keeper| keeper == *source)));
 
         let gone: Vec<NodeId> =
             before.members.iter().map(|m| m.id).filter(|&id| view.member(id).is_none()).collect();
@@ -77,7 +77,9 @@ impl Oracle {
         // Only where parity has no room may a guest that is not protected lose a node, whose own slabs have parity.
         let is_cramped =
             self.given_up.contains(&before.id) || before.members.iter().any(|it| it.spill_pages != u32::MAX);
-        let could_spare = self.survives_loss_of(|home| gone.contains(&home) || !is_cramped);
+        // A second parity allows a failover in a repair. `check_follows` has found a complete parity behind each lost slab.
+        let could_spare = before.shape.tolerance.losses() == 2
+            || self.survives_loss_of(|home| gone.contains(&home) || !is_cramped);
         let keeps_copies = copies.len() >= before.replicas.iter().filter(|it| it.seeded).count().min(2);
         assert!(keeps_copies || !gone.is_empty(), "a copy was given up that the guest needs");
         self.views.push(view.clone());
