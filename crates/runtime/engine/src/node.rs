@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use spanvm_membership::View;
-use spanvm_policy::{Crowd, Grain, Hosts, Placement, Policy};
+use spanvm_policy::{Crowd, Hosts, Placement, Policy};
 use spanvm_profile::Count;
 use spanvm_units::{
-    Access, Epoch, GuestTime, Lane, LineNumber, NodeId, PAGE_BYTES, PAGE_LINES, PEEKED_PER_OWNED_LINE,
-    PageNumber, VcpuId, line_cache_lines,
+    Epoch, GuestTime, Lane, LineNumber, NodeId, PAGE_BYTES, PAGE_LINES, PEEKED_PER_OWNED_LINE, PageNumber,
+    VcpuId, line_cache_lines,
 };
 use spanvm_vcpu::Part;
 
@@ -124,15 +124,6 @@ impl LocalNode {
     /// Whether a page that is about to be written is this node's own, and should be served by the line all the same.
     pub fn rents_to_write(&self, page: PageNumber) -> bool {
         self.is_protected() && self.is_home_of(page) && self.policy.grains.on_first_write(page)
-    }
-
-    /// A chunk has missed a line. Says whether to fetch only that. Only reading pays towards its page, since many write what others use.
-    pub fn is_far(&self, line: LineNumber, access: Access) -> bool {
-        match access {
-            Access::Read => self.policy.grains.on_miss(line),
-            Access::Write => _ = self.rents_to_write(line.page()),
-        }
-        self.policy.grains.of(line.page()) == Grain::Line
     }
 
     pub fn count(&self, count: Count, amount: u64) {

@@ -2,8 +2,10 @@
 //!
 //! 1. A word that another has changed under a chunk is *hot*. Its loads are followed, since it may only be a counter.
 //! 2. A hot word that keeps failing is *claimed*. It is fetched just before its use, which gets a short chunk of its own.
-//! 3. Chunks that fail in a row get shorter.
+//! 3. Chunks that fail in a row get shorter. If they find a home busy they also rest for ever longer, so that whoever has the page can finish.
 //! 4. In the end the vCPU asks for a whole page, which it is sure to get.
+//!
+//! Chunks that one system call after another cuts short are not worth their commits either, and the vCPU then takes their pages.
 
 use std::time::Duration;
 
@@ -12,7 +14,12 @@ use spanvm_units::{LineNumber, Rights, Words};
 
 const LONGEST_CHUNK_INSTRUCTIONS: u64 = 4_000_000;
 const SHORTEST_CHUNK_INSTRUCTIONS: u64 = 64;
+const IN_LOCK_CHUNK_INSTRUCTIONS: u64 = 2_000;
+const GROWTH: u64 = 8;
 const FAILURES_BEFORE_SHRINKING: u32 = 2;
+const SHORTEST_REST: Duration = Duration::from_micros(500);
+const LONGEST_REST: Duration = Duration::from_millis(8);
+const TRAPS_BEFORE_PAGES: u32 = 4;
 const FAILURES_BEFORE_PAGE: u32 = 10;
 const FAILURES_BEFORE_CLAIM: u8 = 3;
 /// For how long after its last failure a word is claimed, and hot.
@@ -26,6 +33,7 @@ pub struct Conflicts {
     lines: FxHashMap<LineNumber, Trouble>,
     chunk_instructions: u64,
     failures_in_a_row: u32,
+    traps_in_a_row: u32,
     fell_back_at: Option<u64>,
 }
 
@@ -43,6 +51,7 @@ impl Default for Conflicts {
             lines: FxHashMap::default(),
             chunk_instructions: LONGEST_CHUNK_INSTRUCTIONS,
             failures_in_a_row: 0,
+            traps_in_a_row: 0,
             fell_back_at: None,
         }
     }
@@ -89,16 +98,34 @@ impl Conflicts {
         }
     }
 
+    /// How long to rest after a failure for which a home was busy.
+    pub fn rest(&self) -> Option<Duration> {
+        let doublings = self.failures_in_a_row.checked_sub(FAILURES_BEFORE_SHRINKING)?;
+        Some(LONGEST_REST.min(SHORTEST_REST * 2u32.saturating_pow(doublings)))
+    }
+
+    /// A chunk that `is_sizable` or not is about to commit, for a trap or not. Says whether to take the pages that it keeps using.
+    pub fn on_prepare(&mut self, is_sizable: bool, is_for_trap: bool) -> bool {
+        self.traps_in_a_row =
+            if is_sizable { 0 } else { self.traps_in_a_row.saturating_add(is_for_trap.into()) };
+        is_for_trap && self.traps_in_a_row >= TRAPS_BEFORE_PAGES
+    }
+
     /// A chunk has committed some instructions.
     pub fn on_commit(&mut self, now: Duration) {
         self.failures_in_a_row = 0;
-        self.chunk_instructions = LONGEST_CHUNK_INSTRUCTIONS.min(2 * self.chunk_instructions);
+        self.chunk_instructions = LONGEST_CHUNK_INSTRUCTIONS.min(GROWTH * self.chunk_instructions);
         self.lines.retain(|_, trouble| {
             if now >= trouble.failed_at + CLAIMED_FOR {
                 trouble.claimed = Words::NONE;
             }
             now < trouble.failed_at + HOT_FOR
         });
+    }
+
+    /// That chunk has ended inside a lock, for which others may now wait until another has given it up.
+    pub fn on_commit_in_lock(&mut self) {
+        self.chunk_instructions = self.chunk_instructions.min(IN_LOCK_CHUNK_INSTRUCTIONS);
     }
 
     /// Whether the next miss should be served by its page, and not by a chunk.

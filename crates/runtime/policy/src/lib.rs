@@ -13,6 +13,7 @@ pub mod compression;
 mod conflicts;
 mod delegation;
 mod dirty_limit;
+mod dwelling;
 mod grace;
 mod grain;
 mod grouping;

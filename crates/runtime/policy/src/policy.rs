@@ -12,6 +12,7 @@ use crate::backoff::Backoff;
 use crate::boost::Boost;
 use crate::delegation::Scores;
 use crate::dirty_limit::Dirtying;
+use crate::dwelling::Dwelling;
 use crate::line_streams::LineStreams;
 use crate::recent_pages::{RecentPages, RecentRequests};
 use crate::runahead::Accounts;
@@ -74,6 +75,9 @@ pub struct History {
     recent_loads: RecentLoads,
     streams: Streams,
     line_streams: LineStreams,
+    dwelling: Dwelling,
+    /// The end of its rest after a chunk that has failed, until it next runs.
+    yields_until: Option<GuestTime>,
     write_streak: WriteStreak,
     boost: Boost,
     backoff: Backoff,
@@ -233,6 +237,7 @@ impl Policy {
         pinned_instructions: Option<u64>,
         is_gathered: bool,
     ) -> SliceAdvice {
+        history.yields_until = None;
         history.is_kernel_first = is_gathered && self.uses(Heuristic::KernelFirst);
         history.timesheet.vote(cpu.space);
         let contested_ticks = history.timesheet.begin_slice(now);
@@ -410,6 +415,15 @@ impl Policy {
         if delegates { Advice::Delegate(access) } else { Advice::FetchPage(access) }
     }
 
+    /// A chunk must wait for a line. Writing pays no rent, since many write what others use. An atomic access is surely such.
+    pub fn on_chunk_miss(&self, history: &mut History, line: LineNumber, access: Access, is_atomic: bool) {
+        if !is_atomic && history.dwelling.handle_miss(line) {
+            self.grains.on_prefetch(line.page());
+        } else if access == Access::Read {
+            self.grains.on_miss(line);
+        }
+    }
+
     /// Whether a program that misses a page should use it in a chunk.
     pub fn is_far(&self, page: PageNumber) -> bool {
         self.grains.of(page) == Grain::Line && !self.turns.are_taken() && !self.working_set.is_link_slow()
@@ -430,6 +444,7 @@ impl Policy {
         cpu.is_user
             && !situation.is_gathered
             && self.is_contested(page)
+            && !self.grains.are_far()
             && self.uses(Heuristic::Splitting)
             && self.switches.lines != LineUse::Never
     }
@@ -573,9 +588,17 @@ impl History {
         self.shares[usize::from(is_user)].take(epoch)
     }
 
-    /// Until when it should rest for the dirty limit, unless this epoch ends sooner.
+    /// Until when it should rest after a chunk has failed, or else for the dirty limit, unless this epoch ends sooner.
     pub fn rests_until(&self, epoch: Epoch, cpu: Cpu) -> Option<GuestTime> {
-        self.dirtying.rests_until(epoch).filter(|_| cpu.is_user && !cpu.is_interrupt_due)
+        self.dirtying
+            .rests_until(epoch)
+            .max(self.yields_until)
+            .filter(|_| cpu.is_user && !cpu.is_interrupt_due)
+    }
+
+    /// It should [rest](crate::Conflicts::rest) until then.
+    pub fn yield_until(&mut self, time: GuestTime) {
+        self.yields_until = Some(time);
     }
 
     /// Until when it should rest in order to [back off](crate::backoff).

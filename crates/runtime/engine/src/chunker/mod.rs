@@ -181,11 +181,15 @@ impl Chunker {
             1.. if has_committed => self.conflicts.on_commit(now),
             instructions => self.conflicts.on_failure(instructions),
         }
+        if has_committed && self.lines.holds_lock() {
+            self.conflicts.on_commit_in_lock();
+        }
         for (_, frame, bytes) in self.undo.0.iter().filter(|_| !has_committed) {
             frame.write(0, bytes);
         }
         self.undo.0.clear();
-        let has_spun = matches!(chunk.stage, Stage::Voting(_, Sequel::Spin));
+        let has_spun = matches!(chunk.stage, Stage::Voting(_, Sequel::Spin))
+            && chunk.instructions() < SIZABLE_INSTRUCTIONS / 2;
         self.lines.end_chunk(has_committed, !(has_committed && has_spun), &self.conflicts);
         chunk.bought.iter().for_each(|&page| _ = self.lines.drop_page(page));
         chunk

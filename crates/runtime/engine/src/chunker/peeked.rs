@@ -172,6 +172,11 @@ impl Peeked {
         });
     }
 
+    /// The pages of the lines that both the open chunk and an earlier one have used.
+    pub fn reused_pages(&self) -> impl Iterator<Item = PageNumber> {
+        self.used().filter(|(copy, ..)| copy.was_used).map(|(_, line, _)| line.page())
+    }
+
     /// Each word that the open chunk has added to: its line, its position, and its value when it was seen.
     pub fn counted(&self) -> impl Iterator<Item = (LineNumber, usize, u32)> {
         self.used().flat_map(|(copy, line, Footprint { added: [narrow, wide], .. })| {

@@ -6,11 +6,11 @@ use rustc_hash::FxHashMap;
 use spanvm_chunks::{Change, Proposal, Request as ChunkRequest, Ticket};
 use spanvm_coherence::HolderId;
 use spanvm_profile::Count;
-use spanvm_units::{Access, LineNumber, NodeId, PageNumber};
+use spanvm_units::{Access, GuestTime, LineNumber, NodeId, PageNumber};
 
 use super::Dispatcher;
 use super::chunk_run::{self, Need};
-use crate::chunker::{Answer, Ask, Chunker, Sequel, Stage};
+use crate::chunker::{Answer, Ask, Chunker, SIZABLE_INSTRUCTIONS, Sequel, Stage};
 use crate::vcpus::{Request, VcpuState};
 use crate::wire::{Message, Refused};
 
@@ -94,6 +94,12 @@ impl Chunks<'_> {
             .for_each(|change| node.policy.grains.on_far_write(change.line.page()));
         let ticket = chunker.next_ticket(node.epoch, proposals.len());
         let chunk = chunker.open.as_mut().expect("a chunk is open");
+        if chunker.conflicts.on_prepare(chunk.instructions() >= SIZABLE_INSTRUCTIONS, sequel == Sequel::Hart)
+        {
+            chunk
+                .bought
+                .extend(chunker.lines.reused_pages().inspect(|&page| node.policy.grains.on_prefetch(page)));
+        }
         chunk.stage = Stage::Voting(proposals.keys().copied().collect(), sequel);
         if proposals.is_empty() {
             return self.count_votes(&[], if sequel == Sequel::Chunk { Sequel::Hart } else { sequel });
@@ -119,7 +125,13 @@ impl Chunks<'_> {
         self.end(commits);
         let Chunker { lines, conflicts, .. } = self.chunker();
         stale.for_each(|(line, bytes)| lines.install(line, bytes, conflicts));
-        self.follow_with(if commits { sequel } else { Sequel::Chunk });
+        match conflicts.rest().filter(|_| votes.iter().any(|vote| matches!(vote, Answer::Busy))) {
+            Some(rest) => self
+                .state
+                .history
+                .yield_until(GuestTime(node.now().0 + rest.as_nanos() as u64 / GuestTime::NANOS_PER_TICK)),
+            None => self.follow_with(if commits { sequel } else { Sequel::Chunk }),
+        }
         commits && sequel == Sequel::Spin
     }
 

@@ -201,7 +201,7 @@ impl Run<'_> {
     }
 
     fn handle_miss(&mut self, page: PageNumber, access: Access) -> Option<Need> {
-        let (node, retired) = (&self.bus.guest.node, self.chunk.hart.retired());
+        let retired = self.chunk.hart.retired();
         let misses = if self.chunk.misses_at.0 == retired { self.chunk.misses_at.1 + 1 } else { 1 };
         self.chunk.misses_at = (retired, misses);
         let line = self.bus.missed_line.filter(|(line, _)| line.page() == page);
@@ -211,7 +211,7 @@ impl Run<'_> {
                 self.handle_troubled(line, words, access)
             }
             _ if self.bus.is_refused => Some(Need::Commit(Sequel::Hart)),
-            Some((line, _)) if node.is_far(line, access) || !self.bus.lines.drop_page(page) => {
+            Some((line, _)) if self.is_far(line, access) || !self.bus.lines.drop_page(page) => {
                 self.handle_far_miss(line, access)
             }
             _ if self.chunk.is_hurried => Some(Need::Commit(Sequel::Hart)),
@@ -271,6 +271,16 @@ impl Run<'_> {
             return Some(Need::Lines(vec![(line, access)]));
         }
         None
+    }
+
+    /// The chunk has missed a line. Says whether to fetch only that.
+    fn is_far(&mut self, line: LineNumber, access: Access) -> bool {
+        let node = &self.bus.guest.node;
+        node.policy.on_chunk_miss(self.bus.history, line, access, self.tlb.is_at_atomic(&self.chunk.hart));
+        if access == Access::Write {
+            node.rents_to_write(line.page());
+        }
+        is_rented(self.bus.guest, line.page())
     }
 }
 

@@ -96,6 +96,11 @@ impl Worker {
     pub fn numbered(number: usize) -> Self {
         Self { runner: Runner::numbered(number), ..Self::default() }
     }
+
+    /// Whether the vCPU that it ran last will come back to it, whichever worker reads the answer.
+    pub fn is_minding(&self) -> bool {
+        self.runner.is_minding
+    }
 }
 
 impl Dispatcher {

@@ -56,7 +56,7 @@ impl Slice<'_> {
             turns::request_pages(guest);
         }
         let uses_chunks = self.state.chunker.is_some() && guest.node.policy.grains.are_far();
-        guest.node.scheduler.mind(&self.worker.runner, uses_chunks.then_some(slot));
+        guest.node.scheduler.mind(&mut self.worker.runner, uses_chunks.then_some(slot));
         if self.state.is_in_chunk() {
             return self.run_chunk(before);
         }

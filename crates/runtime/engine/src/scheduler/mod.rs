@@ -61,6 +61,7 @@ pub(crate) struct Runner {
     kept: Option<Kept>,
     cursor: Cursor,
     looks_at_minders: u32,
+    pub is_minding: bool,
     instructions_since_spinner: u64,
     boosted_in_a_row: u32,
     last_look: LastLook,
@@ -130,7 +131,8 @@ impl Scheduler {
     }
 
     /// A worker is about to run a vCPU, which should come back to it after a wait, or need not.
-    pub fn mind(&self, worker: &Runner, slot: Option<usize>) {
+    pub fn mind(&self, worker: &mut Runner, slot: Option<usize>) {
+        worker.is_minding = slot.is_some();
         self.minders.assign(worker.cursor.number, slot);
     }
 

@@ -285,6 +285,7 @@ impl WorkerThread {
         self.polled_at = self.origin.elapsed();
         self.spin.on_activity(self.polled_at);
         let wants_lease = self.was_task_short
+            && !self.worker.is_minding()
             && self.pool.may_poll(self.polled_at)
             && self.pool.has_spare_worker()
             && self.pool.uses(Heuristic::PollLease);
