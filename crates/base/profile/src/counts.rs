@@ -44,6 +44,7 @@ counts! {
     LineMisses "line_misses" "Those of the misses that asked for a single line",
     LineRequests "line_requests" "Requests for a line, whether or not anything waited for it",
     Chunks "chunks" "Chunks of instructions that committed",
+    HeldChunks "held_chunks" "Those that needed no vote, since an earlier one had kept its holds",
     UndoneChunks "undone_chunks" "Chunks that were undone",
     StaleChunks "stale_chunks" "Those of them that had read a word which another then changed",
     UndoneInstructions "undone_instructions" "Instructions in chunks that were undone",

@@ -4,6 +4,7 @@
 //! chunks that add to the same one do not conflict.
 
 use serde::{Deserialize, Serialize};
+use spanvm_planted::planted;
 use spanvm_units::{Footprint, LINE_WORDS, LineNumber, WORD_BYTES, Words};
 
 use crate::LineWords;
@@ -99,6 +100,16 @@ impl Proposal {
     /// What it does to one of them.
     pub fn change_of(&self, line: LineNumber) -> Option<Change<'_>> {
         self.changes().nth(self.lines().position(|it| it == line)?)
+    }
+
+    /// Whether its holds keep others from changing what a later one reads, and from using what that stores.
+    pub fn covers(&self, later: &Self) -> bool {
+        later.changes().all(|change| {
+            let held = self.change_of(change.line).map(|held| (held.read | held.stored, held.stored));
+            held.is_some_and(|(readable, writable)| {
+                (readable.contains(change.read) || planted("unheld-read")) && writable.contains(change.stored)
+            }) && change.counters.iter().all(|counter| counter.addend == 0 && counter.bound.is_none())
+        })
     }
 
     /// What it does to each.

@@ -2,10 +2,8 @@
 //!
 //! 1. A word that another has changed under a chunk is *hot*. Its loads are followed, since it may only be a counter.
 //! 2. A hot word that keeps failing is *claimed*. It is fetched just before its use, which gets a short chunk of its own.
-//! 3. Chunks that fail in a row get shorter. If they find a home busy they also rest for ever longer, so that whoever has the page can finish.
+//! 3. Chunks that fail in a row get shorter.
 //! 4. In the end the vCPU asks for a whole page, which it is sure to get.
-//!
-//! Chunks that one system call after another cuts short are not worth their commits either, and the vCPU then takes their pages.
 
 use std::time::Duration;
 
@@ -17,9 +15,6 @@ const SHORTEST_CHUNK_INSTRUCTIONS: u64 = 64;
 const IN_LOCK_CHUNK_INSTRUCTIONS: u64 = 2_000;
 const GROWTH: u64 = 8;
 const FAILURES_BEFORE_SHRINKING: u32 = 2;
-const SHORTEST_REST: Duration = Duration::from_micros(500);
-const LONGEST_REST: Duration = Duration::from_millis(8);
-const TRAPS_BEFORE_PAGES: u32 = 4;
 const FAILURES_BEFORE_PAGE: u32 = 10;
 const FAILURES_BEFORE_CLAIM: u8 = 3;
 /// For how long after its last failure a word is claimed, and hot.
@@ -33,7 +28,6 @@ pub struct Conflicts {
     lines: FxHashMap<LineNumber, Trouble>,
     chunk_instructions: u64,
     failures_in_a_row: u32,
-    traps_in_a_row: u32,
     fell_back_at: Option<u64>,
 }
 
@@ -51,7 +45,6 @@ impl Default for Conflicts {
             lines: FxHashMap::default(),
             chunk_instructions: LONGEST_CHUNK_INSTRUCTIONS,
             failures_in_a_row: 0,
-            traps_in_a_row: 0,
             fell_back_at: None,
         }
     }
@@ -96,19 +89,6 @@ impl Conflicts {
         if self.failures_in_a_row > FAILURES_BEFORE_SHRINKING {
             self.chunk_instructions = (instructions / 4).max(SHORTEST_CHUNK_INSTRUCTIONS);
         }
-    }
-
-    /// How long to rest after a failure for which a home was busy.
-    pub fn rest(&self) -> Option<Duration> {
-        let doublings = self.failures_in_a_row.checked_sub(FAILURES_BEFORE_SHRINKING)?;
-        Some(LONGEST_REST.min(SHORTEST_REST * 2u32.saturating_pow(doublings)))
-    }
-
-    /// A chunk that `is_sizable` or not is about to commit, for a trap or not. Says whether to take the pages that it keeps using.
-    pub fn on_prepare(&mut self, is_sizable: bool, is_for_trap: bool) -> bool {
-        self.traps_in_a_row =
-            if is_sizable { 0 } else { self.traps_in_a_row.saturating_add(is_for_trap.into()) };
-        is_for_trap && self.traps_in_a_row >= TRAPS_BEFORE_PAGES
     }
 
     /// A chunk has committed some instructions.

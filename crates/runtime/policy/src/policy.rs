@@ -76,8 +76,6 @@ pub struct History {
     streams: Streams,
     line_streams: LineStreams,
     dwelling: Dwelling,
-    /// The end of its rest after a chunk that has failed, until it next runs.
-    yields_until: Option<GuestTime>,
     write_streak: WriteStreak,
     boost: Boost,
     backoff: Backoff,
@@ -237,7 +235,6 @@ impl Policy {
         pinned_instructions: Option<u64>,
         is_gathered: bool,
     ) -> SliceAdvice {
-        history.yields_until = None;
         history.is_kernel_first = is_gathered && self.uses(Heuristic::KernelFirst);
         history.timesheet.vote(cpu.space);
         let contested_ticks = history.timesheet.begin_slice(now);
@@ -588,17 +585,9 @@ impl History {
         self.shares[usize::from(is_user)].take(epoch)
     }
 
-    /// Until when it should rest after a chunk has failed, or else for the dirty limit, unless this epoch ends sooner.
+    /// Until when it should rest for the dirty limit, unless this epoch ends sooner.
     pub fn rests_until(&self, epoch: Epoch, cpu: Cpu) -> Option<GuestTime> {
-        self.dirtying
-            .rests_until(epoch)
-            .max(self.yields_until)
-            .filter(|_| cpu.is_user && !cpu.is_interrupt_due)
-    }
-
-    /// It should [rest](crate::Conflicts::rest) until then.
-    pub fn yield_until(&mut self, time: GuestTime) {
-        self.yields_until = Some(time);
+        self.dirtying.rests_until(epoch).filter(|_| cpu.is_user && !cpu.is_interrupt_due)
     }
 
     /// Until when it should rest in order to [back off](crate::backoff).

@@ -9,14 +9,19 @@
 //!
 //! So an open chunk keeps others waiting. It waits only for what comes regardless, or gives the wait up when it is
 //! [told to end](Chunker::hurry). A cut undoes it.
+//!
+//! A short chunk that a trap has ended *keeps* its holds. The next then needs no vote if it uses no other words, as in a loop
+//! of system calls. The holds end before the vCPU waits for anything or runs for long, and at a cut.
 
 mod peeked;
 mod pointers;
 mod wire;
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use spanvm_chunks::Ticket;
+use rustc_hash::FxHashMap;
+use spanvm_chunks::{Proposal, Ticket};
 use spanvm_cpu::{Hart, Runahead, RunaheadOptions, Tariff};
 use spanvm_memory::{Frame, PageBytes};
 use spanvm_policy::Conflicts;
@@ -32,7 +37,10 @@ pub(crate) const SIZABLE_INSTRUCTIONS: u64 = 20_000;
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 const REQUESTS_PER_SWEEP: u32 = 1024;
 
-/// All of it may be dropped while no chunk is open.
+/// What a chunk has done, for each home.
+pub(crate) type Proposals = FxHashMap<NodeId, Arc<Proposal>>;
+
+/// All of it may be dropped while no chunk is open and no hold is kept.
 pub(crate) struct Chunker {
     pub lines: Peeked,
     pub undo: NearUndo,
@@ -40,6 +48,8 @@ pub(crate) struct Chunker {
     pub pointers: Pointers,
     pub conflicts: Conflicts,
     pub open: Option<Chunk>,
+    /// With the time at which they should end.
+    pub kept_holds: Option<(Proposals, Duration)>,
     /// One of the last lines that a deep pass has found. Its use ends a chunk, which so commits before the next pass.
     pub end_of_trail: Option<LineNumber>,
     /// The time of the last sweep, and the serial of the ticket then.
@@ -82,7 +92,7 @@ pub(crate) enum Stage {
         is_deep: bool,
     },
     /// These homes have been asked to prepare it.
-    Voting(Vec<NodeId>, Sequel),
+    Voting(Proposals, Sequel),
 }
 
 /// What follows a commit.
@@ -142,6 +152,7 @@ impl Chunker {
             runahead,
             conflicts,
             open,
+            kept_holds: None,
             end_of_trail: None,
             pointers: Pointers::default(),
             swept_at,
@@ -207,7 +218,19 @@ impl Chunker {
 
     /// Whether others may be waiting for the open chunk, or for its holds.
     pub fn is_awaited(&self) -> bool {
-        self.open.as_ref().is_some_and(|chunk| chunk.is_hurried || matches!(chunk.stage, Stage::Voting(..)))
+        self.kept_holds.is_some()
+            || self
+                .open
+                .as_ref()
+                .is_some_and(|chunk| chunk.is_hurried || matches!(chunk.stage, Stage::Voting(..)))
+    }
+
+    /// Whether the holds that it has kept cover a chunk, and should still last.
+    pub fn holds_all_of(&self, proposals: &Proposals, now: Duration) -> bool {
+        self.kept_holds.as_ref().is_some_and(|(held, until)| {
+            now < *until
+                && proposals.iter().all(|(home, new)| held.get(home).is_some_and(|held| held.covers(new)))
+        })
     }
 
     /// So many homes are about to be asked something. Whatever was asked before is forgotten.

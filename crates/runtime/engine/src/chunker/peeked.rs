@@ -10,6 +10,8 @@ use spanvm_memory::{LineBytes, LineCache, sparse_table};
 use spanvm_policy::Conflicts;
 use spanvm_units::{Access, Footprint, LineNumber, NodeId, PageNumber, Rights, Use, Words};
 
+use super::Proposals;
+
 /// A line that a second chunk has used stays through so many sweeps.
 const REUSED_LINES_SWEEPS: u8 = 6;
 
@@ -122,14 +124,14 @@ impl Peeked {
     }
 
     /// What the open chunk has done, for each home.
-    pub fn proposals(&self, home_of: impl Fn(PageNumber) -> NodeId) -> FxHashMap<NodeId, Proposal> {
+    pub fn proposals(&self, home_of: impl Fn(PageNumber) -> NodeId) -> Proposals {
         let mut proposals = FxHashMap::<_, Proposal>::default();
         for (&Copy { ref seen, way, .. }, line, footprint) in self.used() {
             let slack_of = |words| self.slacks.get(&(way, words)).copied();
             let proposal = proposals.entry(home_of(line.page())).or_default();
             proposal.push(line, footprint, [seen, &content(&self.cache, way)], slack_of);
         }
-        proposals
+        proposals.into_iter().map(|(home, proposal)| (home, proposal.into())).collect()
     }
 
     /// The open chunk has committed, or is undone. The lines that it used may stay for the next.
@@ -170,11 +172,6 @@ impl Peeked {
             }
             stays
         });
-    }
-
-    /// The pages of the lines that both the open chunk and an earlier one have used.
-    pub fn reused_pages(&self) -> impl Iterator<Item = PageNumber> {
-        self.used().filter(|(copy, ..)| copy.was_used).map(|(_, line, _)| line.page())
     }
 
     /// Each word that the open chunk has added to: its line, its position, and its value when it was seen.

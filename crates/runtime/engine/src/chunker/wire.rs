@@ -12,8 +12,13 @@ pub(crate) enum Ask {
     /// Each line with what the vCPU is likely to do to it.
     Peek(Vec<(LineNumber, Access)>),
     Prepare(Arc<Proposal>),
-    Commit,
-    Abort,
+    Commit {
+        keeps_holds: bool,
+    },
+    /// A later chunk has committed under those holds.
+    Store(Arc<Proposal>),
+    /// Ends the holds, whether their chunk has committed or not.
+    Release,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

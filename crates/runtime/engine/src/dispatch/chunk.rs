@@ -1,21 +1,24 @@
 //! A chunk's dealings with others: its peeks, its commit, and its end. [`chunk_run`](super::chunk_run) runs it.
 
-use std::sync::Arc;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use spanvm_chunks::{Change, Proposal, Request as ChunkRequest, Ticket};
+use spanvm_chunks::{Change, Request as ChunkRequest, Ticket};
 use spanvm_coherence::HolderId;
 use spanvm_profile::Count;
-use spanvm_units::{Access, GuestTime, LineNumber, NodeId, PageNumber};
+use spanvm_units::{Access, LineNumber, NodeId, PageNumber};
 
 use super::Dispatcher;
 use super::chunk_run::{self, Need};
-use crate::chunker::{Answer, Ask, Chunker, SIZABLE_INSTRUCTIONS, Sequel, Stage};
+use crate::chunker::{Answer, Ask, Chunker, Proposals, SIZABLE_INSTRUCTIONS, Sequel, Stage};
+use crate::node::Urgency;
 use crate::vcpus::{Request, VcpuState};
 use crate::wire::{Message, Refused};
 
 /// Policy hears of one written line in so many, and so of none in a chunk that writes only a few hot ones.
 const SAMPLED_WRITES: usize = 8;
+/// Others may be waiting for the holds that a vCPU keeps.
+const LONGEST_HOLD: Duration = Duration::from_millis(2);
 
 /// A vCPU that has run chunks, and is out of its slot.
 pub(super) struct Chunks<'a> {
@@ -55,7 +58,11 @@ impl Chunks<'_> {
             let Answer::Peeked(peeked) = answer else { continue };
             peeked.iter().for_each(|(line, bytes)| lines.install(line, bytes, conflicts));
         }
-        match chunk_run::run(self, &mut pause.instructions) {
+        let need = chunk_run::run(self, &mut pause.instructions);
+        if !matches!(need, Need::Commit(_)) {
+            self.release();
+        }
+        match need {
             Need::Core => {}
             Need::Lines(lines) => self.peek(&lines),
             Need::Trail(lines) => {
@@ -87,28 +94,42 @@ impl Chunks<'_> {
     fn prepare(&mut self, sequel: Sequel) -> bool {
         let (node, chunker) = (&self.guest.node, self.state.chunker.as_mut().expect("a chunk is open"));
         let proposals = chunker.lines.proposals(|page| node.view.home_of(page));
-        let written = proposals.values().flat_map(Proposal::changes).filter(Change::writes);
+        if sequel == Sequel::Hart && chunker.holds_all_of(&proposals, node.host_time()) {
+            self.commit_under_holds(proposals);
+            return false;
+        }
+        self.release();
+        let chunker = self.chunker();
+        let written = proposals.values().flat_map(|proposal| proposal.changes()).filter(Change::writes);
         written
             .step_by(SAMPLED_WRITES)
             .skip(1)
             .for_each(|change| node.policy.grains.on_far_write(change.line.page()));
         let ticket = chunker.next_ticket(node.epoch, proposals.len());
         let chunk = chunker.open.as_mut().expect("a chunk is open");
-        if chunker.conflicts.on_prepare(chunk.instructions() >= SIZABLE_INSTRUCTIONS, sequel == Sequel::Hart)
-        {
-            chunk
-                .bought
-                .extend(chunker.lines.reused_pages().inspect(|&page| node.policy.grains.on_prefetch(page)));
-        }
-        chunk.stage = Stage::Voting(proposals.keys().copied().collect(), sequel);
+        chunk.stage = Stage::Voting(proposals.clone(), sequel);
         if proposals.is_empty() {
             return self.count_votes(&[], if sequel == Sequel::Chunk { Sequel::Hart } else { sequel });
         }
-        self.ask(
-            ticket,
-            proposals.into_iter().map(|(home, proposal)| (home, Ask::Prepare(Arc::new(proposal)))),
-        );
+        self.ask(ticket, proposals.into_iter().map(|(home, proposal)| (home, Ask::Prepare(proposal))));
         false
+    }
+
+    /// Commits the open chunk with no vote, since the homes still hold every word that it has used.
+    fn commit_under_holds(&mut self, proposals: Proposals) {
+        self.end(true);
+        self.guest.node.count(Count::HeldChunks, 1);
+        let writing = proposals.into_iter().filter(|(_, proposal)| proposal.changes().any(|it| it.writes()));
+        let ticket = self.chunker().ticket();
+        self.ask(ticket, writing.map(|(home, proposal)| (home, Ask::Store(proposal))));
+    }
+
+    /// Ends the holds that the vCPU has kept, if it has any.
+    pub fn release(&mut self) {
+        if let Some((held, _)) = self.state.chunker.as_mut().and_then(|chunker| chunker.kept_holds.take()) {
+            let ticket = self.chunker().ticket();
+            self.ask(ticket, held.into_keys().map(|home| (home, Ask::Release)));
+        }
     }
 
     /// Says whether the chunk has committed, and has ended in a spin.
@@ -125,13 +146,7 @@ impl Chunks<'_> {
         self.end(commits);
         let Chunker { lines, conflicts, .. } = self.chunker();
         stale.for_each(|(line, bytes)| lines.install(line, bytes, conflicts));
-        match conflicts.rest().filter(|_| votes.iter().any(|vote| matches!(vote, Answer::Busy))) {
-            Some(rest) => self
-                .state
-                .history
-                .yield_until(GuestTime(node.now().0 + rest.as_nanos() as u64 / GuestTime::NANOS_PER_TICK)),
-            None => self.follow_with(if commits { sequel } else { Sequel::Chunk }),
-        }
+        self.follow_with(if commits { sequel } else { Sequel::Chunk });
         commits && sequel == Sequel::Spin
     }
 
@@ -148,11 +163,12 @@ impl Chunks<'_> {
             node.count(Count::UndoneInstructions, chunk.instructions());
         }
         node.count(if commits { Count::Chunks } else { Count::UndoneChunks }, 1);
-        if let Stage::Voting(homes, _) = chunk.stage {
-            self.ask(
-                ticket,
-                homes.into_iter().map(|home| (home, if commits { Ask::Commit } else { Ask::Abort })),
-            );
+        let is_sizable = chunk.instructions() >= SIZABLE_INSTRUCTIONS;
+        if let Stage::Voting(proposals, sequel) = chunk.stage {
+            let keeps_holds = commits && sequel == Sequel::Hart && !is_sizable;
+            let decision = || if commits { Ask::Commit { keeps_holds } } else { Ask::Release };
+            self.ask(ticket, proposals.keys().map(|&home| (home, decision())));
+            self.chunker().kept_holds = keeps_holds.then(|| (proposals, node.host_time() + LONGEST_HOLD));
         }
         for page in node.cpus.tlbs().close_chunk(self.slot) {
             guest.memory(|memory| memory.handle_revoked(page));
@@ -178,7 +194,9 @@ impl Chunks<'_> {
             if home == node.id {
                 own = Some(ask)
             } else {
-                node.send(home, Message::ForFarHome(vcpu, ticket, ask))
+                let urgency =
+                    if matches!(ask, Ask::Store(_)) { Urgency::Unhurried } else { Urgency::Ordinary };
+                node.send_in(node.epoch, home, Message::ForFarHome(vcpu, ticket, ask), urgency)
             }
         }
         if let Some(ask) = own {
@@ -222,13 +240,14 @@ pub(super) fn handle_answer(
     Ok(())
 }
 
-/// Undoes every open chunk just before a cut, and ends every wait for homes.
+/// Undoes every open chunk just before a cut, and ends every hold and every wait for homes.
 pub(super) fn undo_all(guest: &Dispatcher) {
     for slot in (0..guest.vcpus.len()).filter(|_| guest.node.cx.switches.lines.are_in_chunks()) {
         let effects = guest.vcpus.change(&guest.node, slot, |state| {
             if state.is_in_chunk() {
                 Chunks { guest, slot, state }.end(false);
             }
+            Chunks { guest, slot, state }.release();
             state.chunker.iter_mut().for_each(|chunker| _ = chunker.next_ticket(guest.node.epoch, 0));
         });
         guest.route(slot, effects);

@@ -27,6 +27,7 @@ pub(super) fn run(guest: &Dispatcher, slot: usize, worker: &mut Worker) -> Worke
         state.park(Wait::TimeSlice);
         None
     } else if state.begin_slice_or_hop(&guest.node) {
+        Chunks { guest, slot, state: &mut state }.release();
         lending::hop(guest, &mut state);
         None
     } else {
@@ -72,6 +73,9 @@ impl Slice<'_> {
         if let Some(loans) = self.state.loans.as_mut().filter(|it| it.is_borrower && stop.exit == Exit::Idle)
         {
             (loans.has_trapped, stop.exit) = (true, Exit::Limit);
+        }
+        if !self.state.is_in_chunk() {
+            Chunks { guest, slot, state: self.state }.release();
         }
         let (exit, cpu) = (stop.exit, self.state.cpu());
         let (retired, ahead) =

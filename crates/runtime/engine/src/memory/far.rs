@@ -136,8 +136,23 @@ impl Call<'_> {
             {
                 self.prepare(request, &proposal).map(Some)
             }
-            Ask::Peek(_) | Ask::Prepare(_) => Err(Refused::Misplaced("a line with another home")),
-            Ask::Commit | Ask::Abort => self.decide(request, matches!(ask, Ask::Commit)).map(|()| None),
+            Ask::Store(proposal) if proposal.is_well_formed() => {
+                self.commit(request, Some(&proposal)).map(|()| None)
+            }
+            Ask::Peek(_) | Ask::Prepare(_) | Ask::Store(_) => {
+                Err(Refused::Misplaced("a line with another home"))
+            }
+            Ask::Commit { keeps_holds } => {
+                self.commit(request, None)?;
+                if !keeps_holds {
+                    self.release(request);
+                }
+                Ok(None)
+            }
+            Ask::Release => {
+                self.release(request);
+                Ok(None)
+            }
         }
     }
 
@@ -186,17 +201,21 @@ impl Call<'_> {
         })
     }
 
-    fn decide(&mut self, (holder, _): Request, commits: bool) -> Result<(), Refused> {
-        let far = &self.memory.common.far;
-        if commits {
-            let prepared = far.0.lock().prepared(holder);
-            let (epoch, proposal) = prepared.ok_or(Refused::Misplaced("a chunk that is not prepared"))?;
-            self.apply(&proposal, if planted("chunk-in-wrong-epoch") { self.node.epoch } else { epoch })?;
-        }
-        for page in far.change(&mut self.pending, |far| far.handle_decided(holder)) {
+    /// Applies the chunk that is prepared, or a `later` one that its holds cover.
+    fn commit(&mut self, (holder, _): Request, later: Option<&Proposal>) -> Result<(), Refused> {
+        let prepared = self.memory.common.far.0.lock().prepared(holder);
+        let prepared = prepared.filter(|(_, prepared)| later.is_none_or(|later| prepared.covers(later)));
+        let (epoch, prepared) = prepared.ok_or(Refused::Misplaced("a chunk that is not prepared"))?;
+        self.apply(
+            later.unwrap_or(&prepared),
+            if planted("chunk-in-wrong-epoch") { self.node.epoch } else { epoch },
+        )
+    }
+
+    fn release(&mut self, (holder, _): Request) {
+        for page in self.memory.common.far.change(&mut self.pending, |far| far.handle_decided(holder)) {
             self.change(page, |shard| shard.release_unless_held(page));
         }
-        Ok(())
     }
 
     /// Each shard is locked once.

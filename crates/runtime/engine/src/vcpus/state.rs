@@ -146,6 +146,10 @@ impl VcpuState {
         self.chunker.as_ref().is_some_and(|chunker| chunker.open.is_some())
     }
 
+    pub fn keeps_holds(&self) -> bool {
+        self.chunker.as_ref().is_some_and(|chunker| chunker.kept_holds.is_some())
+    }
+
     pub fn awaits_homes(&self) -> bool {
         self.chunker.as_ref().is_some_and(|chunker| chunker.awaits_homes())
     }
@@ -308,10 +312,11 @@ impl VcpuState {
         is_runnable
     }
 
-    /// One that has pinned a page must use it first, and a chunk must end.
+    /// One that has pinned a page must use it first, and a chunk and its holds must end.
     fn rests_until(&self, node: &LocalNode) -> Option<GuestTime> {
         let cpu =
-            (self.parked.is_none() && self.pins.is_empty() && !self.is_in_chunk()).then(|| self.cpu())?;
+            (self.parked.is_none() && self.pins.is_empty() && !self.is_in_chunk() && !self.keeps_holds())
+                .then(|| self.cpu())?;
         let for_turn = node.policy.rests_for_turn(&self.history, cpu, self.vcpu.is_idle());
         for_turn.or(self.history.rests_until(node.epoch, cpu)).or(self.history.backs_off_until(cpu))
     }
