@@ -5,15 +5,17 @@
 
 #include <err.h>
 #include <fcntl.h>
+#include <linux/mempolicy.h>
 #include <stdio.h>
 #include <string.h>
 #include <sys/mount.h>
 #include <sys/sendfile.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #define ROOT "/root"
 
-static char *device = "/dev/vda", *mount_options, *init = "/sbin/init";
+static char *device = "/dev/vda", *mount_options, *init = "/sbin/init", *memory = "local";
 
 // Linux panics when process 1 exits, and the client then shows the console's last lines.
 static long check(long outcome, const char *action) {
@@ -36,6 +38,7 @@ static void read_command_line(void) {
         take_option(word, "root=", &device);
         take_option(word, "rootflags=", &mount_options);
         take_option(word, "init=", &init);
+        take_option(word, "spanvm.memory=", &memory);
     }
     fclose(line);
 }
@@ -49,9 +52,19 @@ static void install(const char *source, const char *target) {
     check(close(to), "write to the root disk");
 }
 
+// As `numactl --interleave=all`, for every process.
+static void interleave_memory(void) {
+    unsigned long nodes[4] = {0};
+    if (syscall(SYS_get_mempolicy, NULL, nodes, 8 * sizeof nodes, NULL, MPOL_F_MEMS_ALLOWED) != 0 ||
+        syscall(SYS_set_mempolicy, MPOL_INTERLEAVE, nodes, 8 * sizeof nodes + 1) != 0)
+        warn("cannot interleave memory");
+}
+
 int main(int count, char **arguments) {
     (void)count;
     read_command_line();
+    if (strcmp(memory, "interleaved") == 0)
+        interleave_memory();
     check(mount("devtmpfs", "/dev", "devtmpfs", 0, NULL), "mount /dev");
     check(mount(device, ROOT, "ext4", 0, mount_options), "mount the root disk");
     check(mount("/dev", ROOT "/dev", NULL, MS_MOVE, NULL), "mount /dev on the root disk");
