@@ -223,6 +223,15 @@ impl Grains {
     pub fn on_fetches(&self, lines: &[(LineNumber, Access)]) {
         self.fetches.0.fetch_add(lines.len() as u64, Relaxed);
         self.renting.on_fetches(lines);
+        lines
+            .iter()
+            .step_by(FINDS_PER_PAYMENT.into())
+            .for_each(|(line, _)| self.regions.handle_fetch(line.page()));
+    }
+
+    /// About how many pages those have lately come from.
+    pub fn rented_pages(&self) -> u64 {
+        self.regions.used_pages() as u64
     }
 
     /// Whether the pages that are rented are far, so that programs use them in chunks. Gathered vCPUs own their lines, since

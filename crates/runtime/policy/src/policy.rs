@@ -207,7 +207,7 @@ impl Policy {
     pub fn on_move(&mut self, now: Duration, was_gathered: bool) {
         self.grains.on_move(self.placer.next().0.is_some());
         match self.placer.next().0 {
-            Some(_) => self.grains.renting.on_gathering(),
+            Some(_) => self.grains.renting.on_gathering(self.placer.last_tally().may_fit_one_node()),
             None if !was_gathered => return,
             None => self.grains.renting.on_spreading(self.placer.last_tally().relies_on_lines, now),
         }

@@ -167,11 +167,11 @@ impl Renting {
         }
     }
 
-    /// They have been gathered. That they thrashed while they were spread says nothing of that.
-    pub fn on_gathering(&self) {
+    /// They have been gathered, and their pages `may_fit` or not. That they thrashed while they were spread says nothing of that.
+    pub fn on_gathering(&self, may_fit: bool) {
         let evidence = &mut *self.evidence.lock();
         (evidence.round, evidence.sample) = Default::default();
-        self.is_on.store(evidence.was_on_when_gathered, Relaxed);
+        self.is_on.store(evidence.was_on_when_gathered && !may_fit, Relaxed);
     }
 
     /// A vCPU waits for a page that the cache has lost, so many instructions after it last did.

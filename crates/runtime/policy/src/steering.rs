@@ -8,7 +8,7 @@
 //! whose phases differ is followed closely, and one that never gains is seldom disturbed.
 //!
 //! Spread vCPUs use chunks if they were fetching lines, or if they wrote pages all over and now fight for them. They are gathered again as
-//! soon as one node has cores enough.
+//! soon as one node has cores enough, and for a trial if one might hold all the pages that they use.
 //!
 //! The sum of instructions can hide a vCPU that stands still while others run loops of their own. So one that fighting has *stalled*
 //! gathers them, however fast the rest are.
@@ -102,6 +102,8 @@ pub struct Tally {
     pub relies_on_lines: bool,
     /// Whether some node was fetching so many that all should.
     pub is_busy_with_lines: bool,
+    /// The most pages that one node has lately fetched lines from.
+    pub rented_pages: u64,
     /// The best node to gather on, if any will have them.
     pub offer: Option<Offer>,
     /// What the node with the devices offers.
@@ -211,6 +213,7 @@ impl Tally {
         self.pages_to_repair = self.pages_to_repair.saturating_add(other.pages_to_repair);
         self.relies_on_lines |= other.relies_on_lines;
         self.is_busy_with_lines |= other.is_busy_with_lines;
+        self.rented_pages = self.rented_pages.max(other.rented_pages);
         self.offer = self.offer.max(other.offer);
         self.devices_offer = self.devices_offer.max(other.devices_offer);
         self.is_link_slow |= other.is_link_slow;
@@ -222,6 +225,12 @@ impl Tally {
     /// Whether misses have all but stopped some vCPU.
     pub fn has_stall(&self) -> bool {
         self.longest_stall >= crate::timesheet::LONGEST_STALL_TICKS
+    }
+
+    /// Whether the vCPUs are busy with lines of so few pages that the offered node could hold them all, if it compressed some.
+    pub(crate) fn may_fit_one_node(&self) -> bool {
+        self.is_busy_with_lines
+            && self.offer.is_some_and(|offer| self.rented_pages - self.rented_pages / 3 <= offer.room_pages)
     }
 
     /// Adds the next epoch.
@@ -405,12 +414,17 @@ impl Steering {
             Some(_) if is_in_slow_exchange || self.lends || may_soon_fit => false,
             Some(_) => (has_stayed || has_collapsed && self.is_busy_with_lines) && window.lacks_cores(),
             None if self.best_gathered_speed > 0 && window.speed() > self.best_gathered_speed => false,
-            None => (has_stayed || has_collapsed) && (window.is_thrashing() || window.only_waits_for_lines()),
+            None => {
+                (has_stayed || has_collapsed)
+                    && (window.is_thrashing() || window.only_waits_for_lines() || window.may_fit_one_node())
+            }
         };
         let may_follow_room = self.now >= STAY_ON_FIRST_NODE && !window.is_host_loaded;
         if is_promising {
             let stay = self.winner.filter(|_| window.relies_on_lines).map_or(0, |winner| winner.stay);
-            let least = if self.is_busy_with_lines && self.placement.is_some() { MOST_PATIENCE } else { 1 };
+            let changes_grain =
+                self.is_busy_with_lines && (self.placement.is_some() || window.may_fit_one_node());
+            let least = if changes_grain { MOST_PATIENCE } else { 1 };
             let patience = (stay / (STAY_PER_TRIAL * SHORTEST_TRIAL)).clamp(least, MOST_PATIENCE);
             self.trial = Some(Trial {
                 began: self.now,
@@ -464,7 +478,11 @@ impl Steering {
             window.speed() > rival_speed / 4 && window.speed() - window.speed() / 8 > self.last_speed;
         let is_hopeless = took >= patience * SHORTEST_TRIAL
             && !is_warming_up
-            && if is_gathered { window.fills_one_node() } else { window.is_hopeless(rival_speed) };
+            && if is_gathered {
+                window.fills_one_node() || window.is_busy_with_lines
+            } else {
+                window.is_hopeless(rival_speed)
+            };
         if window.speed() > rival_speed || is_gathered && !window.lacks_cores() {
             self.end_trial(took, window.speed(), rival_speed);
         } else if trial.wrote_all_over && !trial.has_turned_to_chunks && window.is_thrashing() {

@@ -99,6 +99,6 @@ fn a_trial_of_spreading_leaves_a_gathered_node_as_it_was() {
     let mut node = Node::new();
     node.renting.on_spreading(false, node.now);
     assert!(node.wait_for_pages(100_000, 3_000));
-    node.renting.on_gathering();
+    node.renting.on_gathering(false);
     assert!(!node.renting.is_on());
 }

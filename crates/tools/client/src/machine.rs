@@ -213,7 +213,8 @@ impl Machine {
         let numa: Vec<_> = ranges.collect();
         // Threads that run on a hub gain nothing from memory near their vCPUs, and a table on one home would get only that one's cores.
         let interleaves = hub_of(view).is_some() && self.initrd.as_deref() == Some(INITRAMFS);
-        let command_line = [if interleaves { "spanvm.memory=interleaved " } else { "" }, &self.command_line].concat();
+        let command_line =
+            [if interleaves { "spanvm.memory=interleaved " } else { "" }, &self.command_line].concat();
         boot::prepare(&self.kernel, self.initrd.as_deref(), &command_line, &self.board, &numa)
             .map_err(|reason| Error::Boot { kernel: self.kernel_path.clone(), reason })
     }

@@ -122,6 +122,11 @@ impl Runahead {
         plan
     }
 
+    /// The real hart must run so many instructions again, since a line was stale. That is likelier after a deeper pass.
+    pub fn handle_repeat(&mut self, instructions: u64) {
+        self.policy.handle_repeat(instructions);
+    }
+
     /// Begins a pass from where a hart is, and drops whatever is left of the last. With no plan, it guesses zeros and goes as
     /// far as it may.
     pub fn start(&mut self, hart: &Hart) {

@@ -20,6 +20,8 @@ use super::sites::{Exploration, Sites};
 const START_INSTRUCTIONS: u64 = 6_000;
 /// How far a pass may go. From the third on, it is *deep*.
 const DEPTHS: [u64; 4] = [3_000, 24_000, 128_000, 512_000];
+/// An instruction that a chunk runs on lines costs so much, with its share of the commit.
+const REPEATED_INSTRUCTION_COST: u64 = 3;
 const PLANS: usize = 2 * DEPTHS.len();
 const COST_PER_TRIAL_COST: u64 = 24;
 /// Once all plans have been tried, trials grow rarer, and more so if none has paid.
@@ -186,6 +188,14 @@ impl Policy {
         pass.explorations.append(&mut sites.unproven);
         if pass.depth.is_none() {
             (pass.depth, pass.trail) = (Some(instructions), pass.samples.len());
+        }
+    }
+
+    /// So many instructions on the latest pass's lines must be run again, and committed again.
+    pub fn handle_repeat(&mut self, instructions: u64) {
+        if let Some(pass) = self.unjudged.back_mut() {
+            pass.instructions += instructions * REPEATED_INSTRUCTION_COST;
+            pass.round_trips += 1;
         }
     }
 

@@ -138,11 +138,14 @@ impl Chunks<'_> {
         let stale =
             votes.iter().filter_map(|vote| if let Answer::Stale(lines) = vote { Some(lines) } else { None });
         let (stale, now) = (stale.flat_map(|lines| lines.iter()), node.host_time());
-        let Chunker { lines, conflicts, .. } = self.chunker();
+        let Chunker { lines, conflicts, runahead, open, .. } = self.chunker();
+        if let Some(chunk) = open.as_ref().filter(|_| stale.clone().next().is_some()) {
+            runahead.handle_repeat(chunk.instructions());
+            node.count(Count::StaleChunks, 1);
+        }
         for (line, bytes) in stale.clone() {
             conflicts.on_stale(line, lines.changed_words(line, bytes), lines.used_words(line), now);
         }
-        node.count(Count::StaleChunks, stale.clone().next().is_some().into());
         self.end(commits);
         let Chunker { lines, conflicts, .. } = self.chunker();
         stale.for_each(|(line, bytes)| lines.install(line, bytes, conflicts));
