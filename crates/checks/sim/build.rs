@@ -12,6 +12,7 @@ fn main() {
     build("scattering.elf", &["-DSWEEPS=0", "-DSCATTERS", "guest/guest.c"]);
     build("threads.elf", &["-DCALLS=0", "-fno-jump-tables", "guest/threads.c"]);
     build("calling.elf", &["-DCALLS=1", "-fno-jump-tables", "guest/threads.c"]);
+    build("trapping.elf", &["-DCALLS=0", "-DTRAPS", "-fno-jump-tables", "guest/threads.c"]);
     build("rivals.elf", &["guest/rivals.S"]);
 }
 

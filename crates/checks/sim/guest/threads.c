@@ -4,6 +4,7 @@
 // protects a page and rewrites code under them. A failed check halts the guest with the number of its line.
 //
 // With CALLS it also sends numbered vectors, which must each come once and in order.
+// With TRAPS the threads also make one quick system call after another.
 //
 // Page 0 is the kernel, 1 the plan, 2 and 3 the program, and 5 to 7 the page tables. The shared pages begin at 12, and the
 // stacks follow them. The program sees all of that 1 GiB lower. Every fourth page can be near, and the rest are always far.
@@ -216,6 +217,25 @@ PROGRAM void write_protected(struct thread *me) {
     }
 }
 
+#ifdef TRAPS
+// Most laps use the words of the last, and some use others of the same lines.
+PROGRAM void across_traps(struct thread *me) {
+    uint64_t n = 1 + below(me, 3);
+    volatile struct shared *it = shared(me, n), *far = shared(me, n + 4);
+    for (uint64_t left = 2 + below(me, 12); left; left--) {
+        for (uint32_t seen = it->narrow; !swap_if(&it->narrow, seen, seen + 1);) seen = it->narrow;
+        me->counted++;
+        me->digest += far->narrow;
+        switch (below(me, 8)) {
+        case 0: me->digest += it->wide; break;
+        case 1: count(me, it); break;
+        case 2: count(me, far);
+        }
+        __asm__ volatile(".4byte 0" : : : "memory");
+    }
+}
+#endif
+
 // Calls a function in user mode, with all addresses so much `lower`. An interrupt sets the next tick, which is in `gp`.
 // An odd one grows each time, since without `timer-hold` a vCPU gets nowhere while its misses outlast its ticks.
 // A breakpoint or a store to the protected page waits for an interrupt.
@@ -227,6 +247,10 @@ __asm__("as_program: addi sp, sp, -32; sd ra, 0(sp); csrw sscratch, sp; mv gp, a
         "1: ecall\n"
         "   .option push; .option rvc; .balign 4; .option pop\n"
         "2: csrr tp, scause; bltz tp, 7f\n"
+#ifdef TRAPS
+        "   addi tp, tp, -2; bnez tp, 8f; csrr tp, sepc; addi tp, tp, 4; csrw sepc, tp; li tp, 0; sret\n"
+        "8: addi tp, tp, 2\n"
+#endif
         "   addi tp, tp, -8; beqz tp, 5f\n"
         "   addi tp, tp, -7; beqz tp, 3f\n"
         "   addi tp, tp, 12; bnez tp, 6f\n"
@@ -301,6 +325,9 @@ static void step(struct thread *me, uint64_t tick) {
     if (CALLS) call(me, below(me, me->vcpus)), take_calls(me);
     if (CALLS && below(me, 4) == 0) change_under_threads(me, tick);
     if (CALLS && below(me, 2) == 0) as_program(me, write_protected, LOWER, tick);
+#ifdef TRAPS
+    as_program(me, across_traps, LOWER, tick);
+#endif
     switch (below(me, 16)) {
     case 0: me->may_nap = 0, burst(me), me->may_nap = 1; break;
     case 1: change_under_threads(me, tick); break;

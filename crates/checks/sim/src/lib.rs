@@ -71,6 +71,8 @@ pub struct Coverage {
     pub stale_chunks: u64,
     /// Loads of hot words that were followed.
     pub followed_loads: u64,
+    /// Chunks that committed under the holds of an earlier one.
+    pub held_chunks: u64,
     /// Faults that were injected.
     pub faults: u64,
     /// Views after the first.
@@ -168,6 +170,7 @@ impl std::ops::AddAssign for Coverage {
         self.near_chunks += other.near_chunks;
         self.drifted_chunks += other.drifted_chunks;
         self.stale_chunks += other.stale_chunks;
+        self.held_chunks += other.held_chunks;
         self.followed_loads += other.followed_loads;
         self.faults += other.faults;
         self.views += other.views;

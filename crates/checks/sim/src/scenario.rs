@@ -88,6 +88,8 @@ pub enum Work {
     Threads,
     /// As `threads`, with numbered interrupts and many shootdowns, which must reach harts that are lent.
     CallingThreads,
+    /// As `Threads`, with loops of quick system calls, across which chunks keep their holds.
+    TrappingThreads,
 }
 
 /// How many cores the nodes take themselves to have.
@@ -192,8 +194,7 @@ impl Scenario {
         };
         let vcpus = rng.random_range(2..=10);
         let shared_pages = rng.random_range(9..=100);
-        let has_threads = matches!(work, Work::Threads | Work::CallingThreads);
-        let image = if work == Work::Threads { threads::IMAGE } else { threads::CALLING_IMAGE };
+        let (has_threads, image) = (threads::image(work).is_some(), threads::image(work).unwrap_or_default());
         let fixed_pages = match work {
             _ if has_threads => threads::FIXED_PAGES,
             Work::Clearing => 2 + CLEARED_PAGES,
@@ -227,7 +228,7 @@ impl Scenario {
             Work::Sweeping | Work::ContendedSweeping => SWEEPING_CODE,
             Work::Scattering => SCATTERING_CODE,
             Work::Clearing => CLEARING_CODE,
-            Work::Threads | Work::CallingThreads => threads::kernel(image),
+            Work::Threads | Work::CallingThreads | Work::TrappingThreads => threads::kernel(image),
         };
         let plan = [rng.random(), vcpus.into(), shared_pages.into(), steps, longest_sleep, contends.into()];
         let segment = |page, bytes| Segment { address: PageNumber(page).address(), bytes };

@@ -3,8 +3,7 @@
 use spanvm_board::boot::Segment;
 use spanvm_units::{PAGE_BYTES, PageNumber};
 
-pub(crate) const IMAGE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/threads.bin"));
-pub(crate) const CALLING_IMAGE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/calling.bin"));
+use crate::Work;
 
 /// So many pages come before the shared ones and the stacks.
 pub(crate) const FIXED_PAGES: u32 = 12;
@@ -15,6 +14,16 @@ const TABLES: u32 = 5;
 const POINTER: u64 = 0x01;
 const FOR_KERNEL: u64 = 0xcf;
 const FOR_PROGRAM: u64 = 0xdf;
+
+/// The image for a kind of work, if that has threads.
+pub(crate) fn image(work: Work) -> Option<&'static [u8]> {
+    match work {
+        Work::Threads => Some(include_bytes!(concat!(env!("OUT_DIR"), "/threads.bin"))),
+        Work::CallingThreads => Some(include_bytes!(concat!(env!("OUT_DIR"), "/calling.bin"))),
+        Work::TrappingThreads => Some(include_bytes!(concat!(env!("OUT_DIR"), "/trapping.bin"))),
+        _ => None,
+    }
+}
 
 pub(crate) fn kernel(image: &[u8]) -> &[u8] {
     &image[..PAGE_BYTES]

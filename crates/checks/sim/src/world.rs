@@ -135,6 +135,7 @@ impl World {
             self.coverage.scout_trips += counts.get(Count::ScoutTrips);
             self.coverage.scout_findings += counts.get(Count::ScoutFindings);
             self.coverage.stale_chunks += counts.get(Count::StaleChunks);
+            self.coverage.held_chunks += counts.get(Count::HeldChunks);
             self.coverage.followed_loads += counts.get(Count::FollowedLoads);
             self.coverage.evictions += counts.get(Count::Evictions);
             self.coverage.credited_writes += counts.get(Count::CreditedWrites);

@@ -79,13 +79,34 @@ fn thread_goes_on_where_no_chunk_can() {
 }
 
 #[test]
+fn chunks_are_atomic_under_holds_that_outlast_a_trap() {
+    let mut coverage = Coverage::default();
+    for (seed, heuristics) in (0..45).zip(["gathering", "", "all"].into_iter().cycle()) {
+        let setup = Setup {
+            faults: Faults::All,
+            work: Work::TrappingThreads,
+            cores: Cores::Unequal,
+            frames: Frames::Plenty,
+        };
+        let report = run_with(seed, setup, without(heuristics));
+        assert!(report.violation.is_none(), "without {heuristics}\n{report}");
+        coverage += report.coverage;
+    }
+    println!("{coverage:?}");
+    assert!(coverage.held_chunks > 500 && coverage.stale_chunks > 200 && coverage.views > 20);
+}
+
+#[test]
 #[cfg_attr(not(debug_assertions), ignore = "only a debug build has planted bugs")]
 fn planted_bugs_are_caught() {
-    let arguments = "--work threads --lines eager-chunks --without gathering --seed".split(' ');
-    for bug in ["no-read-hold", "chunk-in-wrong-epoch", "escaped-hot-value", "siblings-write"] {
+    let arguments = "--lines eager-chunks --without gathering --seed".split(' ');
+    let bugs = ["no-read-hold", "chunk-in-wrong-epoch", "escaped-hot-value", "siblings-write"];
+    for (bug, work) in
+        bugs.map(|bug| (bug, "threads")).into_iter().chain([("unheld-read", "trapping-threads")])
+    {
         let is_caught = (0..100).any(|seed: u64| {
             let mut sim = Command::new(env!("CARGO_BIN_EXE_spanvm-sim"));
-            sim.env("SPANVM_PLANT", bug).args(arguments.clone()).arg(seed.to_string());
+            sim.env("SPANVM_PLANT", bug).args(["--work", work]).args(arguments.clone()).arg(seed.to_string());
             let report = String::from_utf8(sim.output().unwrap().stdout).unwrap();
             report.contains("its replay") || report.contains("has a stale word")
         });
