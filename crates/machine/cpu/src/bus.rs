@@ -61,6 +61,9 @@ pub trait Bus {
     /// Of the page that was just called missing, the hart has missed only these words of this line.
     fn note_missed_line(&mut self, _line: LineNumber, _words: Words) {}
 
+    /// The hart has been lent a frame for a load from this virtual address.
+    fn note_new_page(&mut self, _address: u64) {}
+
     /// The hart has hit a line. Translated code reports only a sample, of about one hit in 500.
     ///
     /// A hit on a line costs several times one on a frame, so a page that keeps being reported is better held whole.

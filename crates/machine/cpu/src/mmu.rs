@@ -270,6 +270,8 @@ impl<'a> Mmu<'a> {
         let frame = kept.map_or_else(|| borrow(self), |kept| Ok(Some(kept)));
         if frame.is_err() {
             self.bus.note_missed_line(line, words);
+        } else if access == Access::Read {
+            self.bus.note_new_page(address);
         }
         self.tlb.show_data(address, self.reach);
         Ok(frame?.map(|frame| Spot::in_page(frame, address)))

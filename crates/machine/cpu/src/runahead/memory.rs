@@ -15,7 +15,7 @@ use crate::walk::Translation;
 const NULL_BYTES: u64 = 1 << 16;
 
 /// What the node has at a virtual address.
-enum Sight {
+pub(super) enum Sight {
     /// Its whole page.
     Page(Frame, Translation),
     Line(LineBytes, Origin),
@@ -122,7 +122,7 @@ impl Mmu<'_> {
     }
 
     #[inline(always)]
-    fn look(&mut self, address: u64) -> Result<Sight, Obstacle> {
+    pub(super) fn look(&mut self, address: u64) -> Result<Sight, Obstacle> {
         // The table is large, and most addresses that have a leaf are not in it.
         if let Some(translation) =
             self.tlb.leaf(address).filter(|leaf| self.regime.permits(leaf.flags, Purpose::Load))
@@ -169,7 +169,7 @@ impl Mmu<'_> {
         sight
     }
 
-    fn could_be_mapped(&self, address: u64) -> bool {
+    pub(super) fn could_be_mapped(&self, address: u64) -> bool {
         address.wrapping_add(NULL_BYTES) >= 2 * NULL_BYTES && self.regime.satp.is_canonical(address)
     }
 

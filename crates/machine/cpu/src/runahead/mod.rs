@@ -15,6 +15,7 @@ mod policy;
 mod resumption;
 mod sites;
 mod speculation;
+mod sweep;
 mod tariff;
 
 use std::mem;
@@ -34,6 +35,7 @@ use policy::Policy;
 use resumption::STACK_BYTES;
 use sites::{Exploration, Sites};
 pub(crate) use speculation::Speculation;
+pub use sweep::{Sweep, Swept};
 pub use tariff::Tariff;
 
 /// A pass ends when it has run so long without touching a new line of a page that the node lacks.

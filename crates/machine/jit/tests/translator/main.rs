@@ -19,4 +19,5 @@ mod random;
 mod reservations;
 mod runahead;
 mod same_state;
+mod sweep;
 mod trial;

@@ -18,8 +18,8 @@ static NEVER: AtomicBool = AtomicBool::new(false);
 
 const STACK: u64 = RAM_BASE + 0x1_0000;
 /// Whole pages, and then 4 MiB that are served by lines.
-const NEAR: u64 = RAM_BASE + 0x2_0000;
-const TABLE: Range<u64> = RAM_BASE + (4 << 20)..RAM_BASE + (8 << 20);
+pub const NEAR: u64 = RAM_BASE + 0x2_0000;
+pub const TABLE: Range<u64> = RAM_BASE + (4 << 20)..RAM_BASE + (8 << 20);
 /// Puts the next of some random numbers in `a0`, from the state in `s2`.
 const DRAW: &str = "li t0, 6364136223846793005; mul s2, s2, t0; addi s2, s2, 1; srli a0, s2, 32";
 
@@ -127,16 +127,16 @@ fn translated_and_interpreted_passes_agree() {
 }
 
 /// A program whose table is all absent.
-struct Guest {
-    translator: Translator,
-    hart: Hart,
-    tlb: Tlb,
-    ram: Ram,
+pub struct Guest {
+    pub translator: Translator,
+    pub hart: Hart,
+    pub tlb: Tlb,
+    pub ram: Ram,
 }
 
 impl Guest {
     /// The program starts with the table in `s0`, and whole pages in `s1`.
-    fn new(source: &str, table: impl Fn(u64) -> u64) -> Self {
+    pub fn new(source: &str, table: impl Fn(u64) -> u64) -> Self {
         let (mut hart, mut tlb, mut ram) = (Hart::new(VcpuId(0)), Tlb::new(), Ram::new(TABLE.end));
         hart.start(RAM_BASE, 0);
         (hart.x[2], hart.x[8], hart.x[9]) = (STACK, TABLE.start, NEAR);

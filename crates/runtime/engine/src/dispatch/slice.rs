@@ -1,7 +1,7 @@
 //! A slice: a worker takes a vCPU out of its slot, runs it until it must wait or has had its share, and puts it back.
 
 use spanvm_coherence::TlbId;
-use spanvm_cpu::{Delegation, Exit, Hart, Lookup, Want};
+use spanvm_cpu::{Delegation, Exit, Hart, Lookup, Swept, Want};
 use spanvm_memory::Frame;
 use spanvm_policy::compression::TEMPORARY_FRAMES_PER_SLICE;
 use spanvm_policy::{Advice, Conflicts, Cpu, Effort, Ending, HEADWAY_INSTRUCTIONS, Heuristic, History, Miss};
@@ -10,7 +10,7 @@ use spanvm_units::{Access, GuestTime, LineNumber, PageNumber, Words};
 
 use super::chunk::{Chunks, Pause};
 use super::{Dispatcher, Worked, Worker, lending, prefetch, turns};
-use crate::backend::{Ahead, Backend, Depth, GuestMemory, Lead, Run, Stop};
+use crate::backend::{Backend, Depth, GuestMemory, Lead, Run, Stop};
 use crate::memory::{LeaseUse, Requester, TemporaryFrames, WantedLines};
 use crate::probe::Clues;
 use crate::scheduler::Rank;
@@ -97,11 +97,11 @@ impl Slice<'_> {
                 self.handle_miss(page, access, cpu).then_some((page, access))
             }
             (Exit::Miss { access, .. }, Some((line, words))) => {
-                self.fetch_lines(Some((line, access, words)), stop.ahead.take());
+                self.fetch_lines(Some((line, access, words)), &mut stop);
                 None
             }
             _ => {
-                self.fetch_lines(None, stop.ahead.take());
+                self.fetch_lines(None, &mut stop);
                 None
             }
         };
@@ -123,8 +123,10 @@ impl Slice<'_> {
             None if has_spun => Exit::Spin,
             None => Exit::Limit,
         };
-        let (stop, cpu) =
-            (Stop { exit, clues: Clues::default(), full_slice: 0, ahead: None }, self.state.cpu());
+        let (stop, cpu) = (
+            Stop { exit, clues: Clues::default(), full_slice: 0, ahead: None, swept: Swept::default() },
+            self.state.cpu(),
+        );
         if self.state.awaits_homes() {
             self.state.park(Wait::Homes);
         }
@@ -241,8 +243,11 @@ impl Slice<'_> {
     }
 
     /// Requests a line that the vCPU has missed and those that runahead has found, and parks it until they have come.
-    fn fetch_lines(&mut self, missed: Option<(LineNumber, Access, Words)>, ahead: Option<Ahead>) {
+    fn fetch_lines(&mut self, missed: Option<(LineNumber, Access, Words)>, stop: &mut Stop) {
         let (guest, node) = (self.guest, &self.guest.node);
+        let (ahead, Swept { wanted, spent, .. }) = (stop.ahead.take(), std::mem::take(&mut stop.swept));
+        node.policy.grains.on_finds(wanted.iter().filter_map(Want::line));
+        let swept = prefetch::sort_by_grain(guest, &wanted);
         ahead.iter().for_each(|it| node.policy.grains.on_finds(it.wanted.iter().filter_map(Want::line)));
         let found =
             ahead.as_ref().map(|ahead| prefetch::sort_by_grain(guest, &ahead.wanted)).unwrap_or_default();
@@ -253,9 +258,16 @@ impl Slice<'_> {
         node.count(Count::Misses, missed.is_some().into());
         node.count(Count::LineMisses, missed.is_some().into());
         let alone = missed.map(|(line, access, _)| (line, access));
-        node.policy.grains.on_fetches(if found.is_empty() { alone.as_slice() } else { &found });
+        let largest = [alone.as_slice(), &found, &swept].into_iter().max_by_key(|lines| lines.len());
+        node.policy.grains.on_fetches(largest.unwrap_or_default());
         self.state.park(Wait::Lines);
-        let wanted = WantedLines { missed, found: &found, live_passes: ahead.map(|ahead| ahead.live_passes) };
+        let wanted = WantedLines {
+            missed,
+            found: &found,
+            swept: &swept,
+            spent: &spent,
+            live_passes: ahead.map(|ahead| ahead.live_passes),
+        };
         guest.memory(|memory| memory.request_lines(self.state.vcpu.id(), wanted));
     }
 
@@ -361,6 +373,10 @@ impl GuestMemory for SliceMemory<'_> {
         advice
     }
 
+    fn may_sweep(&self) -> bool {
+        self.guest.node.policy.uses(Heuristic::Sweep)
+    }
+
     fn follow_scout(&mut self, hart: &Hart, line: LineNumber) -> Lead {
         self.guest.scouts.trails.handle_miss(&self.guest.node, hart, line)
     }
@@ -431,7 +447,7 @@ impl SliceMemory<'_> {
         let (guest, node) = (self.guest, &self.guest.node);
         let mapped = guest.memory(|memory| {
             memory
-                .map(page, access, tlb, Some(self.temporary_frames))
+                .map(page, access, tlb, node.policy.compresses().then_some(self.temporary_frames))
                 .inspect(|_| self.own_grants += memory.own_grants())
         });
         if self.temporary_frames.are_many() || self.own_grants >= MOST_OWN_GRANTS {
