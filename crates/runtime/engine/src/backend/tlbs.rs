@@ -244,11 +244,14 @@ impl Tlbs {
     pub fn try_to_forget(
         &self,
         tlbs: TlbSet,
+        minds_harts: bool,
         except: Option<TlbId>,
         page: PageNumber,
         keep: Option<Access>,
     ) -> Result<(), Rival> {
-        for id in tlbs.below(self.all.len()).filter(|&id| Some(id) != except) {
+        // TLBs share a set's bits, so a set of the chunks' may name the very hart that asks.
+        let counts = |&id: &TlbId| Some(id) != except && (minds_harts || usize::from(id.0) >= self.for_harts);
+        for id in tlbs.below(self.all.len()).filter(counts) {
             match &mut *self.all[usize::from(id.0)].state.lock() {
                 (_, guards) if guards.forbid(page, keep) => return Err(Rival::Chunk),
                 (State::Lent(..), _) if usize::from(id.0) < self.for_harts => return Err(Rival::Hart),

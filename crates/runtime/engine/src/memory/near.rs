@@ -36,7 +36,7 @@ impl OpenShard<'_> {
         }
         let minds_harts = chunk.is_some() && pages.may_be_written(page);
         let users = if minds_harts { pages.tlbs_of(page) } else { pages.tlbs_of(page) & tlbs.of_chunks() };
-        tlbs.try_to_forget(users, chunk, page, left_by(access))?;
+        tlbs.try_to_forget(users, minds_harts, chunk, page, left_by(access))?;
         if chunk.is_some() && access == Access::Write {
             pages.keep_tlbs(page, tlbs.of_chunks());
         }
