@@ -1,7 +1,7 @@
 //! Decoded instructions.
 //!
 //! Names are the specification's mnemonics. A compressed instruction is the instruction that it expands to.
-//! Integer instructions are top-level variants, so that executing one takes a single jump.
+//! The base's integer instructions are top-level variants, so that executing one takes a single jump.
 
 #![expect(missing_docs, reason = "the specification documents each mnemonic and field")]
 
@@ -86,6 +86,10 @@ pub enum Instruction {
     Mul(RType), Mulh(RType), Mulhsu(RType), Mulhu(RType), Div(RType), Divu(RType), Rem(RType), Remu(RType),
     Mulw(RType), Divw(RType), Divuw(RType), Remw(RType), Remuw(RType),
 
+    Bit(BitOp, RType),
+    /// An operation on one register alone has a constant of zero.
+    BitImmediate(BitOp, IType),
+
     /// Under TSO, only a fence that orders earlier stores before later loads has anything to do.
     Fence { store_to_load: bool },
     FenceI,
@@ -93,6 +97,16 @@ pub enum Instruction {
     Atomic(Atomic),
     Float(Float),
     System(System),
+}
+
+/// An operation of Zba, Zbb or Zbs.
+#[rustfmt::skip]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BitOp {
+    AddUw, Sh1add, Sh2add, Sh3add, Sh1addUw, Sh2addUw, Sh3addUw, SllUw,
+    Andn, Orn, Xnor, Min, Minu, Max, Maxu, Rol, Rolw, Ror, Rorw,
+    Clz, Clzw, Ctz, Ctzw, Cpop, Cpopw, SextB, SextH, ZextH, OrcB, Rev8,
+    Bclr, Bext, Binv, Bset,
 }
 
 /// An instruction of the A extension.
@@ -210,7 +224,8 @@ impl Instruction {
             Srl(r) | Sra(r) | Addw(r) | Subw(r) | Sllw(r) | Srlw(r) | Sraw(r) => (r.rd, [r.rs1, r.rs2]),
             Mul(r) | Mulh(r) | Mulhsu(r) | Mulhu(r) | Div(r) | Divu(r) | Rem(r) => (r.rd, [r.rs1, r.rs2]),
             Remu(r) | Mulw(r) | Divw(r) | Divuw(r) | Remw(r) | Remuw(r) => (r.rd, [r.rs1, r.rs2]),
-            Atomic(self::Atomic { operands: r, .. }) => (r.rd, [r.rs1, r.rs2]),
+            BitImmediate(_, i) => (i.rd, [i.rs1, NONE]),
+            Bit(_, r) | Atomic(self::Atomic { operands: r, .. }) => (r.rd, [r.rs1, r.rs2]),
             Fence { .. } | FenceI => (NONE, [NONE; 2]),
             Illegal | Float(_) | System(_) => return None,
         })

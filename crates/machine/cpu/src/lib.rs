@@ -1,7 +1,7 @@
 //! One RISC-V hart, which knows nothing of nodes.
 //!
-//! It is RV64GC in supervisor and user mode, with Sv39, Sv48, Sstc, Ssaia, Zawrs, Zicboz, Zihintpause and
-//! Ztso. Section numbers refer to the unprivileged and privileged specifications of 2024-04-11.
+//! It is RV64GC in supervisor and user mode, with Sv39, Sv48, Sstc, Ssaia, Zawrs, Zba, Zbb, Zbs, Zicboz,
+//! Zihintpause and Ztso. Section numbers refer to the unprivileged and privileged specifications of 2024-04-11.
 //!
 //! A [`Hart`] is plain data, and a [`Tlb`] is soft state that may be thrown away. [`run`] executes until the
 //! hart needs something from outside, and says what in an [`Exit`]. Memory comes from a [`Bus`], by pages or by lines.

@@ -50,7 +50,7 @@ impl Options {
 #[derive(Debug, thiserror::Error)]
 pub enum Unavailable {
     /// The processor is older than about 2013.
-    #[error("the processor lacks AVX, FMA, BMI1 or BMI2")]
+    #[error("the processor lacks AVX, FMA, BMI1, BMI2, LZCNT or POPCNT")]
     Processor,
     /// The system refuses executable memory that comes from no file.
     #[error("cannot map memory for code: {0}")]
@@ -106,7 +106,7 @@ impl Translator {
     /// A translator with nothing translated.
     pub fn new(options: Options) -> Result<Self, Unavailable> {
         use std::arch::is_x86_feature_detected as has;
-        if !(has!("avx") && has!("fma") && has!("bmi1") && has!("bmi2")) {
+        if !(has!("avx") && has!("fma") && has!("bmi1") && has!("bmi2") && has!("lzcnt") && has!("popcnt")) {
             return Err(Unavailable::Processor);
         }
         let mut arena = Arena::new(options.arena_bytes)?;

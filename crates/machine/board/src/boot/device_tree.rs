@@ -14,8 +14,20 @@ use crate::{Config, virtio};
 
 /// In the canonical order. The single letters come first, and only an IMSIC adds `ssaia`.
 const LETTERS: [&str; 6] = ["i", "m", "a", "f", "d", "c"];
-const EXTENSIONS: [&str; 9] =
-    ["zicboz", "zicntr", "zicsr", "zifencei", "zihintpause", "zawrs", "ztso", "ssaia", "sstc"];
+const EXTENSIONS: [&str; 12] = [
+    "zicboz",
+    "zicntr",
+    "zicsr",
+    "zifencei",
+    "zihintpause",
+    "zawrs",
+    "zba",
+    "zbb",
+    "zbs",
+    "ztso",
+    "ssaia",
+    "sstc",
+];
 const ZERO_BLOCK_BYTES: u32 = 64;
 const UART_CLOCK_HZ: u32 = 3_686_400;
 const SUPERVISOR_EXTERNAL_INTERRUPT: u32 = 9;

@@ -141,7 +141,7 @@ fn tree_describes_the_machine_and_shows_the_imsic_only_to_an_elf_kernel() {
         ("numa-node-id = <0x00>", 2),
         ("numa-node-id = <0x01>", 3),
         ("reg = <0x00 0x82000000 0x00 0x2000000>", 1),
-        ("\"rv64imafdc_zicboz_zicntr_zicsr_zifencei_zihintpause_zawrs_ztso_sstc\"", 3),
+        ("\"rv64imafdc_zicboz_zicntr_zicsr_zifencei_zihintpause_zawrs_zba_zbb_zbs_ztso_sstc\"", 3),
         ("\"virtio,mmio\"", 4),
         ("imsic", 0),
         ("ssaia", 0),

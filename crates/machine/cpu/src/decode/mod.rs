@@ -3,6 +3,7 @@
 //! Decoding is a pure function of the bits: whatever depends on the hart's state is checked on execution.
 //! Every reserved encoding is [`Instruction::Illegal`].
 
+mod bit;
 mod compressed;
 mod float;
 mod standard;

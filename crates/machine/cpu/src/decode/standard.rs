@@ -1,6 +1,6 @@
 //! The 32-bit encodings, by major opcode (unprivileged specification, chapter 34).
 
-use super::{Bits, float};
+use super::{Bits, bit, float};
 use crate::instruction::Instruction::{self, *};
 use crate::instruction::{self, AtomicOp, Csr, CsrOp, FloatOp, IType, RType, Register, SType, Width};
 
@@ -14,7 +14,7 @@ impl Bits {
         RType { rd, rs1, rs2 }
     }
 
-    fn i_type(self, imm: i32) -> IType {
+    pub(super) fn i_type(self, imm: i32) -> IType {
         let RType { rd, rs1, .. } = self.r_type();
         IType { rd, rs1, imm: imm as i16 }
     }
@@ -115,7 +115,7 @@ fn register_immediate(bits: Bits) -> Option<Instruction> {
         (true, 1, 0x00) => Slliw(shift),
         (true, 5, 0x00) => Srliw(shift),
         (true, 5, 0x20) => Sraiw(shift),
-        _ => return None,
+        _ => return bit::register_immediate(bits),
     })
 }
 
@@ -125,7 +125,7 @@ fn register_register(bits: Bits) -> Option<Instruction> {
         (0x01, funct3) => [Mul, Mulh, Mulhsu, Mulhu, Div, Divu, Rem, Remu][funct3 as usize],
         (0x20, 0) => Sub,
         (0x20, 5) => Sra,
-        _ => return None,
+        _ => return bit::register_register(bits),
     };
     Some(operation(bits.r_type()))
 }
@@ -142,7 +142,7 @@ fn register_register_word(bits: Bits) -> Option<Instruction> {
         (0x01, 7) => Remuw,
         (0x20, 0) => Subw,
         (0x20, 5) => Sraw,
-        _ => return None,
+        _ => return bit::register_register(bits),
     };
     Some(operation(bits.r_type()))
 }

@@ -1,11 +1,11 @@
-//! The dispatch, and the integer instructions (unprivileged specification, chapters 2, 4 and 13).
+//! The dispatch, and the integer instructions (unprivileged specification, chapters 2, 4, 13 and 28).
 
 use std::sync::atomic::{Ordering, fence};
 
 use super::{Flow, Stop, Stretch};
 use crate::hart::Destination::{Signed, Unsigned};
 use crate::instruction::Instruction::{self, *};
-use crate::instruction::{IType, RType, Register, SType};
+use crate::instruction::{BitOp, IType, RType, Register, SType};
 
 impl Stretch<'_> {
     /// Executes the instruction at `pc`, which ends at `next`. `code` reads others in its page.
@@ -92,6 +92,9 @@ impl Stretch<'_> {
             Remw(r) => self.registers(r, word(|a, b| rem((a as i32).into(), (b as i32).into()) as u32)),
             Remuw(r) => self.registers(r, word(|a, b| a.checked_rem(b).unwrap_or(a))),
 
+            Bit(op, r) => self.registers(r, |a, b| bit(*op, a, b)),
+            BitImmediate(op, i) => self.immediate(i, |a, b| bit(*op, a, b)),
+
             Fence { store_to_load: true } => fence(Ordering::SeqCst),
             Fence { store_to_load: false } => {}
             FenceI => self.hart.end_reservation(),
@@ -131,6 +134,48 @@ impl Stretch<'_> {
 /// Applies a 32-bit operation to the low halves, and extends the result's sign.
 fn word(operation: impl FnOnce(u32, u32) -> u32) -> impl FnOnce(u64, u64) -> u64 {
     |a, b| operation(a as u32, b as u32) as i32 as u64
+}
+
+#[inline(never)]
+fn bit(op: BitOp, a: u64, b: u64) -> u64 {
+    use BitOp::*;
+    let (low, chosen) = (u64::from(a as u32), sll(1, b));
+    match op {
+        AddUw => b.wrapping_add(low),
+        Sh1add => b.wrapping_add(a << 1),
+        Sh2add => b.wrapping_add(a << 2),
+        Sh3add => b.wrapping_add(a << 3),
+        Sh1addUw => b.wrapping_add(low << 1),
+        Sh2addUw => b.wrapping_add(low << 2),
+        Sh3addUw => b.wrapping_add(low << 3),
+        SllUw => sll(low, b),
+        Andn => a & !b,
+        Orn => a | !b,
+        Xnor => a ^ !b,
+        Min => (a as i64).min(b as i64) as u64,
+        Minu => a.min(b),
+        Max => (a as i64).max(b as i64) as u64,
+        Maxu => a.max(b),
+        Rol => a.rotate_left(b as u32),
+        Rolw => word(u32::rotate_left)(a, b),
+        Ror => a.rotate_right(b as u32),
+        Rorw => word(u32::rotate_right)(a, b),
+        Clz => a.leading_zeros().into(),
+        Clzw => (a as u32).leading_zeros().into(),
+        Ctz => a.trailing_zeros().into(),
+        Ctzw => (a as u32).trailing_zeros().into(),
+        Cpop => a.count_ones().into(),
+        Cpopw => low.count_ones().into(),
+        SextB => a as i8 as u64,
+        SextH => a as i16 as u64,
+        ZextH => (a as u16).into(),
+        OrcB => u64::from_le_bytes(a.to_le_bytes().map(|byte| if byte == 0 { 0 } else { 0xff })),
+        Rev8 => a.swap_bytes(),
+        Bclr => a & !chosen,
+        Bext => srl(a, b) & 1,
+        Binv => a ^ chosen,
+        Bset => a | chosen,
+    }
 }
 
 fn slt(a: u64, b: u64) -> u64 {

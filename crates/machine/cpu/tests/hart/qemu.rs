@@ -94,7 +94,7 @@ fn run_on_qemu(program: &Program) -> Vec<u8> {
     let status = Command::new("timeout")
         .args(["300", env!("SPANVM_QEMU"), "-nodefaults", "-display", "none", "-bios", "none", "-smp", "2"])
         .args(["-machine", "virt,aia=aplic-imsic,memory-backend=ram", "-object", &ram])
-        .args(["-cpu", "rv64,h=false,zba=false,zbb=false,zbc=false,zbs=false"])
+        .args(["-cpu", "rv64,h=false,zba=true,zbb=true,zbc=false,zbs=true"])
         .stdin(Stdio::null())
         .status();
     assert!(status.unwrap().success(), "QEMU failed: has `make qemu` been run?");

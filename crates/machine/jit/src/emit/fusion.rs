@@ -3,12 +3,13 @@
 //! The second of a pair overwrites the result of the first, and neither can fail, so nothing can tell.
 
 use dynasmrt::DynasmApi;
+use spanvm_cpu::instruction::BitOp::{Sh1add, Sh2add, Sh3add};
 use spanvm_cpu::instruction::Instruction::*;
-use spanvm_cpu::instruction::Register;
+use spanvm_cpu::instruction::{RType, Register};
 
 use super::Emitter;
 use super::integer::destination;
-use crate::assembler::{Place, RAX, RCX};
+use crate::assembler::Place;
 use crate::region::Op;
 
 impl Emitter<'_> {
@@ -34,13 +35,8 @@ impl Emitter<'_> {
                 _ => return None,
             },
             (Slli(i), Add(r)) if (1..=3).contains(&i.imm) && (r.rs1 == rd) != (r.rs2 == rd) => {
-                let (index, base) =
-                    (self.read(i.rs1, RAX), self.read(if r.rs1 == rd { r.rs2 } else { r.rs1 }, RCX));
-                match i.imm {
-                    1 => x64!(self.ops; lea Rq(to), [Rq(base) + Rq(index) * 2]),
-                    2 => x64!(self.ops; lea Rq(to), [Rq(base) + Rq(index) * 4]),
-                    _ => x64!(self.ops; lea Rq(to), [Rq(base) + Rq(index) * 8]),
-                }
+                let operands = RType { rd, rs1: i.rs1, rs2: if r.rs1 == rd { r.rs2 } else { r.rs1 } };
+                self.bit([Sh1add, Sh2add, Sh3add][i.imm as usize - 1], operands, to);
             }
             _ => return None,
         }

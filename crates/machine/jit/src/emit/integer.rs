@@ -17,6 +17,7 @@ pub(super) fn destination(instruction: &Instruction) -> Option<Register> {
         Addiw(i) | Slliw(i) | Srliw(i) | Sraiw(i) => Some(i.rd),
         Add(r) | Sub(r) | Slt(r) | Sltu(r) | Xor(r) | Or(r) | And(r) | Sll(r) | Srl(r) | Sra(r) => Some(r.rd),
         Addw(r) | Subw(r) | Sllw(r) | Srlw(r) | Sraw(r) | Mul(r) | Mulw(r) => Some(r.rd),
+        Bit(_, RType { rd, .. }) | BitImmediate(_, IType { rd, .. }) => Some(rd),
         _ => None,
     }
 }
@@ -113,6 +114,8 @@ impl Emitter<'_> {
             Sllw(r) => shift!(shlx Rd d, r),
             Srlw(r) => shift!(shrx Rd d, r),
             Sraw(r) => shift!(sarx Rd d, r),
+            Bit(op, r) => self.bit(op, r, to),
+            BitImmediate(op, i) => self.bit_immediate(op, i, to),
             _ => return self.set_if_less(&op.instruction),
         }
         if needs_sign_extended(&op.instruction) {

@@ -4,6 +4,7 @@
 //! anything, and jumps to an *errand* out of line, which has it interpreted.
 
 mod atomic;
+mod bit;
 mod float;
 mod flow;
 mod fusion;

@@ -53,6 +53,8 @@ pub fn all() -> Vec<Opcode> {
 fn name(bits: u32) -> String {
     let text = match decode(bits) {
         Instruction::Atomic(atomic) => format!("Atomic{:?}{:?}", atomic.op, atomic.width),
+        Instruction::Bit(op, _) => format!("{op:?}"),
+        Instruction::BitImmediate(op, _) => format!("{op:?}Immediate"),
         Instruction::Float(float) => format!("Float{:?}{:?}", float.op, float.width),
         Instruction::System(System::Csr(csr)) => {
             format!("Csr{:?}{}", csr.op, if csr.immediate { "I" } else { "" })

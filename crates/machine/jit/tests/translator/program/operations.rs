@@ -49,11 +49,49 @@ impl Kind {
 fn integer_destination(instruction: Instruction) -> Option<Register> {
     match instruction {
         Lui { rd, .. } | Auipc { rd, .. } => Some(rd),
-        Addi(i) | Slti(i) | Sltiu(i) | Xori(i) | Ori(i) | Andi(i) | Slli(i) | Srli(i) | Srai(i)
-        | Addiw(i) | Slliw(i) | Srliw(i) | Sraiw(i) => Some(i.rd),
-        Add(r) | Sub(r) | Slt(r) | Sltu(r) | Xor(r) | Or(r) | And(r) | Sll(r) | Srl(r) | Sra(r) | Addw(r)
-        | Subw(r) | Sllw(r) | Srlw(r) | Sraw(r) | Mul(r) | Mulh(r) | Mulhsu(r) | Mulhu(r) | Div(r)
-        | Divu(r) | Rem(r) | Remu(r) | Mulw(r) | Divw(r) | Divuw(r) | Remw(r) | Remuw(r) => Some(r.rd),
+        Addi(i)
+        | Slti(i)
+        | Sltiu(i)
+        | Xori(i)
+        | Ori(i)
+        | Andi(i)
+        | Slli(i)
+        | Srli(i)
+        | Srai(i)
+        | Addiw(i)
+        | Slliw(i)
+        | Srliw(i)
+        | Sraiw(i)
+        | BitImmediate(_, i) => Some(i.rd),
+        Add(r)
+        | Sub(r)
+        | Slt(r)
+        | Sltu(r)
+        | Xor(r)
+        | Or(r)
+        | And(r)
+        | Sll(r)
+        | Srl(r)
+        | Sra(r)
+        | Addw(r)
+        | Subw(r)
+        | Sllw(r)
+        | Srlw(r)
+        | Sraw(r)
+        | Mul(r)
+        | Mulh(r)
+        | Mulhsu(r)
+        | Mulhu(r)
+        | Div(r)
+        | Divu(r)
+        | Rem(r)
+        | Remu(r)
+        | Mulw(r)
+        | Divw(r)
+        | Divuw(r)
+        | Remw(r)
+        | Remuw(r)
+        | Bit(_, r) => Some(r.rd),
         _ => None,
     }
 }

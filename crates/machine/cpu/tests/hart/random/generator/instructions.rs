@@ -34,11 +34,56 @@ impl Generator<'_> {
                 self.site(opcode, bits);
             }
             Lui { rd, .. } | Auipc { rd, .. } => self.compute(opcode, bits, rd, &[])?,
-            Addi(i) | Slti(i) | Sltiu(i) | Xori(i) | Ori(i) | Andi(i) | Slli(i) | Srli(i) | Srai(i)
-            | Addiw(i) | Slliw(i) | Srliw(i) | Sraiw(i) => self.compute(opcode, bits, i.rd, &[i.rs1])?,
-            Add(r) | Sub(r) | Slt(r) | Sltu(r) | Xor(r) | Or(r) | And(r) | Sll(r) | Srl(r) | Sra(r)
-            | Addw(r) | Subw(r) | Sllw(r) | Srlw(r) | Sraw(r) | Mul(r) | Mulh(r) | Mulhsu(r) | Mulhu(r)
-            | Div(r) | Divu(r) | Rem(r) | Remu(r) | Mulw(r) | Divw(r) | Divuw(r) | Remw(r) | Remuw(r) => {
+            // QEMU 7.2 counts on into the high half, so a `sext.w` comes first.
+            BitImmediate(instruction::BitOp::Ctzw, i) => {
+                let source = self.writable(i.rs1)?;
+                self.fetch_operand(source, Operand::Integer);
+                self.code.emit(source << 15 | source << 7 | 0x1b);
+                self.compute(opcode, bits, i.rd, &[])?;
+            }
+            Addi(i)
+            | Slti(i)
+            | Sltiu(i)
+            | Xori(i)
+            | Ori(i)
+            | Andi(i)
+            | Slli(i)
+            | Srli(i)
+            | Srai(i)
+            | Addiw(i)
+            | Slliw(i)
+            | Srliw(i)
+            | Sraiw(i)
+            | BitImmediate(_, i) => self.compute(opcode, bits, i.rd, &[i.rs1])?,
+            Add(r)
+            | Sub(r)
+            | Slt(r)
+            | Sltu(r)
+            | Xor(r)
+            | Or(r)
+            | And(r)
+            | Sll(r)
+            | Srl(r)
+            | Sra(r)
+            | Addw(r)
+            | Subw(r)
+            | Sllw(r)
+            | Srlw(r)
+            | Sraw(r)
+            | Mul(r)
+            | Mulh(r)
+            | Mulhsu(r)
+            | Mulhu(r)
+            | Div(r)
+            | Divu(r)
+            | Rem(r)
+            | Remu(r)
+            | Mulw(r)
+            | Divw(r)
+            | Divuw(r)
+            | Remw(r)
+            | Remuw(r)
+            | Bit(_, r) => {
                 self.compute(opcode, bits, r.rd, &[r.rs1, r.rs2])?;
             }
             Lb(i) | Lh(i) | Lw(i) | Ld(i) | Lbu(i) | Lhu(i) | Lwu(i) => self.load(opcode, bits, i, false)?,
