@@ -31,12 +31,16 @@ linux: packages
 	guest/linux/build --out $(GUESTS)/linux
 
 # The image for `spanvm-bench pooled`. Nothing else needs it, so `make` leaves it out.
-pooled: packages
+pooled: programs
 	guest/linux/build --out $(GUESTS)/pooled bwa gcc libc6-dev make xz-utils
 
 # The image for `make test-tools`. seqtk is there as a package for x86-64.
-tools: packages
+tools: programs
 	guest/linux/build --out $(GUESTS)/tools default-jre-headless g++ make python3-numpy seqtk:amd64 zlib1g-dev
+
+# The container for `spanvm-bench programs`.
+assemblers: packages
+	guest/linux/build-assemblers $(GUESTS)/assemblers
 
 sysroot: packages
 	guest/linux/build-sysroot --out $(GUESTS)/sysroot zlib1g-dev
@@ -107,8 +111,9 @@ test-gigabytes: programs linux
 	$(GIGABYTES)
 
 # Apart from the other tests, because installing its image's packages takes minutes.
-test-tools: programs tools
-	cargo test --locked -p spanvm-acceptance --test command -- --ignored programs::
+test-tools: programs linux tools assemblers
+	cargo test --locked -p spanvm-acceptance --test command -- --ignored programs:: install::
+	target/release/spanvm-bench programs --length 50000 --runs 1
 
 # Apart from the other tests, because it installs and runs Slurm's daemons, and needs bindfs and a kernel with XFS.
 test-services: programs linux
@@ -146,5 +151,5 @@ protocol: packages
 clean:
 	rm -rf build target fuzz/target
 
-.PHONY: all programs guests packages qemu fuzzers toy linux pooled tools sysroot stock-linux planted lint check audit test test-gigabytes test-tools test-services test-models promises prove-promises demo install deb protocol clean
+.PHONY: all programs guests packages qemu fuzzers toy linux pooled tools assemblers sysroot stock-linux planted lint check audit test test-gigabytes test-tools test-services test-models promises prove-promises demo install deb protocol clean
 .DELETE_ON_ERROR:

@@ -160,6 +160,8 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [launching](launching.md) | The cluster file, Slurm and systemd. |
 | [linux-image](linux-image.md) | Building a stock Debian guest without root. |
 | [own-programs](own-programs.md) | Programs for x86-64, packages' scripts, and a sysroot. |
+| [x86-emulators](x86-emulators.md) | Why x86-64 programs run on QEMU, although box64 is faster. |
+| [containers-and-images](containers-and-images.md) | Who reads a container's file, and where an image's build spends its time. |
 | [toy-guest](toy-guest.md) | A small kernel for more vCPUs than cores. |
 
 ## Checking it

@@ -17,7 +17,7 @@ ASID and `sstatus`, replaces a random page-table leaf, and fences in a random wa
 different operands.
 
 The test runs 14,904,056 random instructions, from 1.86 million places, and 10,299,547 of them complete without a trap.
-It asserts that each of 196 opcodes completed at least 1,000 times (or trapped, for `ecall` and `ebreak`), and that all 11
+It asserts that each of 236 opcodes completed at least 1,000 times (or trapped, for `ecall` and `ebreak`), and that all 11
 possible exceptions and 3 interrupts occurred. It takes about 70 s on a busy host.
 
 ## What it found

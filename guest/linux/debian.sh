@@ -29,7 +29,7 @@ prepare_apt() {
 #clear APT::Architectures;
 APT { Architecture "riscv64"; Architectures { $architectures }; Default-Release ""; };
 APT { Install-Recommends "false"; Sandbox::User "$(id -un)"; };
-Acquire { Languages "none"; Retries "3"; };
+Acquire { Languages "none"; Retries "3"; GzipIndexes "false"; };
 Debug::NoLocking "true";
 Dir::State { Lists "$PWD/lists"; Status "$PWD/status"; Extended_States "$PWD/extended"; };
 Dir::Cache "$PWD";
@@ -39,10 +39,25 @@ END
     apt-get -c apt.conf -qq --error-on=any update
 }
 
+# serve_both_cpus FILE…: lets the packages that these indexes or control files describe meet the needs of x86-64 ones too, if
+# they are for any CPU. Debian takes those for riscv64's alone, unless they say otherwise.
+serve_both_cpus() {
+    local file
+    for file; do
+        awk -v RS= -v ORS='\n\n' '/\nArchitecture: all\n/ && !/\nMulti-Arch:/ { $0 = $0 "\nMulti-Arch: foreign" } 1' "$file" >"$file.new"
+        mv "$file.new" "$file"
+    done
+}
+
 download_with_dependencies() {
     say "downloading from Debian $suite: $*"
     prepare_apt "$@"
-    apt-get -c apt.conf -qq --download-only install "$@"
+    serve_both_cpus lists/*_Packages
+    # Only a talkative apt names a dependency that cannot be met.
+    LC_ALL=C apt-get -c apt.conf -qy --download-only install "$@" >log || {
+        sed -n '/unmet dependencies/,$p' log
+        die "Debian $suite cannot supply these packages. NAME is one for riscv64, and NAME:amd64 one for x86-64"
+    }
     mv archives/*.deb result/
 }
 

@@ -146,6 +146,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [resume-forgets-failovers](resume-forgets-failovers.md) | After a resume, `--summary` and `status` counted no earlier failover | mended |
 | [restored-folder-repeats-output](restored-folder-repeats-output.md) | A restored state folder could repeat output | mended |
 | [rolled-back-folder-repeats-output](rolled-back-folder-repeats-output.md) | A state folder whose file system is rolled back can repeat output | **open** |
+| [x86-limits-ignored](x86-limits-ignored.md) | An x86-64 program's limits on its own memory have no effect | **open** |
 | [rotated-log-repeats-a-write](rotated-log-repeats-a-write.md) | `attach` can repeat one write to a log that was appended to | mended |
 | [runner-drops-errors](runner-drops-errors.md) | The guest's runner took errors for answers | mended |
 | [self-pipe-fails-the-run](self-pipe-fails-the-run.md) | A job that left two harmless daemons exited 125 | mended |

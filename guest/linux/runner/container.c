@@ -145,6 +145,9 @@ _Noreturn void enter_container(const char *container, char **arguments) {
     for (const struct binding *binding = bindings; binding < bindings + binding_count; binding++)
         if (!is_covered(binding))
             bind(binding);
+    char *in_home;
+    if (getenv("HOME") && asprintf(&in_home, "%s/", getenv("HOME")) > 0)
+        make_parents(in_home);
     require(chdir(start) == 0, start);
     execute(arguments);
 }

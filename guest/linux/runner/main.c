@@ -145,6 +145,8 @@ int main(int count, char **arguments) {
         hand_over_foreign_programs();
     else if (count == 2 && strcmp(arguments[1], "lock") == 0)
         return lock_standard_input();
+    else if (count == 3 && strcmp(arguments[1], "whiteouts") == 0)
+        return convert_whiteouts(arguments[2]);
     else if (count > 3 && strcmp(arguments[1], "enter") == 0)
         enter_container(arguments[2], arguments + 3);
     else if (getpid() == 1)

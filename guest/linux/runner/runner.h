@@ -115,6 +115,9 @@ int lock_standard_input(void);
 // container.c
 _Noreturn void enter_container(const char *container, char **arguments);
 
+// whiteouts.c
+int convert_whiteouts(const char *layer);
+
 // listen.c
 void *listen_for_visits(void *unused);
 void enter_stage(enum stage stage);

@@ -18,6 +18,7 @@ pub mod kernel_log;
 pub mod kmers;
 pub mod pooled;
 mod process;
+pub mod programs;
 pub mod qemu;
 pub mod reads;
 mod running;

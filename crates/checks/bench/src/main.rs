@@ -8,7 +8,7 @@ use clap::Parser;
 use spanvm_bench::flags::Part;
 use spanvm_bench::kmers::KmerSet;
 use spanvm_bench::{
-    assemble, cpu, demo, fault, genome, hot_page, io, pooled, reads, scale, shootdown, storm,
+    assemble, cpu, demo, fault, genome, hot_page, io, pooled, programs, reads, scale, shootdown, storm,
 };
 
 /// Measures spanvm, and checks every answer.
@@ -19,6 +19,8 @@ enum Command {
     Assemble(assemble::Options),
     /// Run programs whose threads share little on many nodes, and on one with all their cores
     Pooled(pooled::Options),
+    /// Time five x86-64 assemblers on one node, against the same binaries on the host
+    Programs(programs::Options),
     /// Time data on its way in and out, in a quiet guest and in a busy one
     Io(io::Options),
     /// Time one node against QEMU, and against native programs
@@ -62,6 +64,7 @@ fn run(command: Command) -> Result<()> {
     match command {
         Command::Assemble(options) => assemble::run(&options)?.print(options.flags.json)?,
         Command::Pooled(options) => pooled::run(&options)?.print(options.flags.json)?,
+        Command::Programs(options) => programs::run(&options)?.print(options.flags.json)?,
         Command::Io(options) => io::run(&options)?.print(options.flags.json)?,
         Command::Cpu(options) => cpu::run(&options)?.print(options.flags.json)?,
         Command::Storm(options) => storm::run(&options)?.print(options.flags.json)?,

@@ -41,6 +41,31 @@ pub fn write(genome: &[u8], seed: u64, mut out: impl Write) -> io::Result<()> {
     out.flush()
 }
 
+/// Writes the same reads as two FASTQ files, one for each mate.
+pub fn write_pairs(genome: &[u8], seed: u64, mut outs: [impl Write; 2]) -> io::Result<()> {
+    let (mut sequencer, qualities) = (Sequencer::new(genome, seed), "5".repeat(READ_BASES));
+    for pair in 0..genome.len() * COVERAGE / (2 * READ_BASES) {
+        for (out, read) in outs.iter_mut().zip(sequencer.read_pair()) {
+            writeln!(out, "@{pair}\n{}\n+\n{qualities}", String::from_utf8_lossy(&read))?;
+        }
+    }
+    Ok(())
+}
+
+/// Writes 30× single reads of about 15,000 bases as FASTA.
+pub fn write_long(genome: &[u8], seed: u64, mut out: impl Write) -> io::Result<()> {
+    let mut sequencer = Sequencer::new(genome, seed);
+    for number in 0..genome.len() * COVERAGE / 15_000 {
+        let bases = sequencer.random.random_range(12_000..18_000).min(genome.len());
+        let fragment = &genome[sequencer.random.random_range(0..=genome.len() - bases)..][..bases];
+        let mut read =
+            if sequencer.random.random() { fragment.to_vec() } else { reverse_complement(fragment) };
+        read.iter_mut().for_each(|base| sequencer.misread(base));
+        writeln!(out, ">{number}\n{}", String::from_utf8_lossy(&read))?;
+    }
+    Ok(())
+}
+
 struct Sequencer<'a> {
     genome: &'a [u8],
     depths: Vec<f64>,

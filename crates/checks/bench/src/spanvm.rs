@@ -175,6 +175,9 @@ impl Spanvm {
         for input in &request.inputs {
             command.arg("--in").arg(input);
         }
+        if let Some(container) = &request.container {
+            command.arg("--container").arg(container);
+        }
         if let Some(out) = &request.out {
             command.arg("--out").arg(out);
         }

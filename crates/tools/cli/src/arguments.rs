@@ -9,6 +9,7 @@ use clap::{Args, Parser, Subcommand, value_parser};
 use spanvm_client::{MachineOptions, NodeName, NodeOptions, RunId, RunOptions, Size};
 use spanvm_forward::Forward;
 
+use crate::image::Image;
 use crate::plan::Plan;
 use crate::{examples, version};
 
@@ -196,6 +197,9 @@ pub enum Command {
         #[command(flatten)]
         cluster: Cluster,
     },
+    /// Make an image for `run --image`
+    #[command(subcommand, after_help = examples::IMAGE)]
+    Image(Image),
     /// Free what is kept of a run that has ended
     #[command(after_help = examples::RM)]
     Rm {
@@ -386,9 +390,9 @@ pub struct Run {
     /// A file or folder to copy into the guest, at /job/NAME
     #[arg(long = "in", value_name = "SOURCE[:NAME]")]
     inputs: Vec<PathBuf>,
-    /// Like --in, for an unpacked container, whose links lead to its own files and never to the host's
-    #[arg(long = "container", value_name = "DIR[:NAME]")]
-    containers: Vec<PathBuf>,
+    /// Run COMMAND in a SIF, a saved OCI or Docker image, or an unpacked root, for riscv64 or x86-64
+    #[arg(long, value_name = "FILE|DIR", requires = "command")]
+    container: Option<PathBuf>,
     /// A folder or file to show to the guest where it lies, read-only [default place: /job/NAME]
     #[arg(long = "share", value_name = "DIR[:GUEST_PATH]")]
     shares: Vec<PathBuf>,
@@ -480,8 +484,8 @@ impl From<Run> for RunOptions {
             interpret: run.interpret,
             request: spanvm_job::Request {
                 command,
-                inputs: [&inputs[..], &run.containers].concat(),
-                containers: run.containers,
+                inputs,
+                container: run.container,
                 shares,
                 out,
                 environment,

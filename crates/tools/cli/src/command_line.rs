@@ -60,7 +60,7 @@ fn in_one_line(misuse: &clap::Error) -> String {
         misuse.kind(),
         ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand | ErrorKind::MissingSubcommand
     ) {
-        return "name a command, such as `spanvm run`".into();
+        return "name a command, such as `spanvm run` or `spanvm image build`".into();
     }
     let text = misuse.to_string();
     let lines = text.trim_start_matches("error: ").lines().map(str::trim);

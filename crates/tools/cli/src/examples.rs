@@ -12,6 +12,7 @@ Examples:
   spanvm run --nodes 4 --cpus 8 --memory 2G
   spanvm run --nodes 4 --in reads.fa --out result -- minia -in reads.fa -out out/genome
   spanvm run --share /data/reads --scratch 500G --in params.v2:params --out result -- COMMAND…
+  spanvm run --container megahit.sif --share reads.fq.gz --out result -- megahit --12 reads.fq.gz -o out/genome
   spanvm run --config lab/cluster.toml --state run1 --cpus 384 --memory 1.5T -- nproc
 
 Sizes are written 512M, 4G or 1.5T. QEMU's -m, -smp, -kernel, -initrd, -append, -hda and -nographic work too.
@@ -110,6 +111,11 @@ pub const RECOVER_DISK: &str = "\
 Examples:
   spanvm recover-disk --state run1
   spanvm recover-disk --from copy-of-node1 --from copy-of-node2 --to data.img";
+
+pub const IMAGE: &str = "\
+Examples:
+  spanvm image build --out my-image flye soapdenovo2:amd64
+  spanvm image build --out my-image --add my-assembler";
 
 pub const INIT: &str = "\
 Example:

@@ -4,6 +4,7 @@ mod arguments;
 mod cluster_file;
 mod command_line;
 mod examples;
+mod image;
 mod init;
 mod manuals;
 mod plan;
@@ -83,6 +84,7 @@ fn execute(Arguments { command, mut reserved, .. }: Arguments) -> Result<u8> {
                 write_file(&path, 0o666, &findings.flame_graph.to_string())?;
             }
         }
+        Command::Image(image) => return image.execute(),
         Command::Plan(plan) => return plan.execute(),
         Command::Cp { state, cluster, from, run, stale, path, folder, unchecked } => {
             reserved.extend(cluster.keys.iter().flat_map(|keys| [keys.clone(), key_file(keys)]));

@@ -12,11 +12,11 @@ use crate::arguments::Arguments;
 pub fn write(folder: &Path) -> io::Result<()> {
     let mut program = Arguments::command().disable_help_subcommand(true);
     program.build();
-    let commands = program.get_subcommands().filter(|command| !command.is_hide_set());
-    commands.chain([&program]).try_for_each(|command| write_page(command, folder))
+    write_pages(&program, folder)
 }
 
-fn write_page(command: &Command, folder: &Path) -> io::Result<()> {
+fn write_pages(command: &Command, folder: &Path) -> io::Result<()> {
+    command.get_subcommands().filter(|it| !it.is_hide_set()).try_for_each(|it| write_pages(it, folder))?;
     let (page, mut roff) = (Man::new(command.clone()).source("spanvm"), Vec::new());
     page.render(&mut roff)?;
     // The examples are laid out by hand, so their lines must not be filled.

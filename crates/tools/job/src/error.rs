@@ -18,7 +18,7 @@ pub enum JobError {
     #[error("{} holds spanvm's key or state, which no guest is given", .0.display())]
     InputSecret(PathBuf),
     #[error(
-        "the link {} leads to the host's {}, and to another file if its input is a container: give that input with --container, or the host's file with an --in of its own",
+        "the link {} leads to the host's {}, and to another file if its input is a container: give that input with --container or --share, or the host's file with an --in of its own",
         link.display(), end.display()
     )]
     LinkIsAmbiguous { link: PathBuf, end: PathBuf },

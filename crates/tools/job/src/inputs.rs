@@ -93,7 +93,9 @@ impl Walk<'_> {
         if kind.is_symlink() {
             return self.add_link(tree, entry);
         } else if !kind.is_file() && !kind.is_dir() {
-            return Err(JobError::InputKind(source.to_owned()));
+            // A container gets the guest's devices.
+            let is_container = self.containers.contains(tree);
+            return if is_container { Ok(()) } else { Err(JobError::InputKind(source.to_owned())) };
         }
         self.found.entries.push(entry);
         if kind.is_dir() { self.add_contents(tree, source, guest_path) } else { Ok(()) }

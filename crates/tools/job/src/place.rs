@@ -11,6 +11,7 @@ use crate::paths::Trace;
 use crate::{JobError, if_present};
 
 pub(crate) const JOB_PATH: &str = "/job";
+const CONTAINER_PATH: &str = "/container";
 
 /// One `--in` or `--share`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +26,14 @@ impl Place {
     /// Reads the `SOURCE[:NAME]` of a `flag`.
     pub fn parse(flag: &'static str, word: &Path) -> Result<Self, JobError> {
         let (given, name) = Self::split(flag, word)?;
+        Self::new(flag, word, given, name)
+    }
+
+    pub(crate) fn of_container(path: &Path) -> Result<Self, JobError> {
+        Self::new("--container", path, path, Some(Path::new(CONTAINER_PATH)))
+    }
+
+    fn new(flag: &'static str, word: &Path, given: &Path, name: Option<&Path>) -> Result<Self, JobError> {
         let unreadable = |source| JobError::Input { flag, path: given.to_owned(), source };
         let source = fs::canonicalize(given).map_err(unreadable)?;
         if !source.is_file() && !source.is_dir() {

@@ -39,8 +39,8 @@ pub struct Request {
     pub unreadable: Option<Unreadable>,
     /// Files and trees to copy to the guest, each as [`Place::parse`] reads it.
     pub inputs: Vec<PathBuf>,
-    /// Those of the inputs that are unpacked containers.
-    pub containers: Vec<PathBuf>,
+    /// The file or tree that the command runs in. It is copied too.
+    pub container: Option<PathBuf>,
     /// Files and trees to mount there, written in the same way.
     pub shares: Vec<PathBuf>,
     /// The size of the root disk, if that is more than the image's file system has.
@@ -56,7 +56,19 @@ pub struct Request {
 impl Request {
     /// What is copied, and where to.
     pub fn input_places(&self) -> Result<Vec<Place>, JobError> {
-        Place::parse_all("--in", &self.inputs)
+        Ok(Place::parse_all("--in", &self.inputs)?.into_iter().chain(self.container_place()?).collect())
+    }
+
+    fn container_place(&self) -> Result<Option<Place>, JobError> {
+        self.container.as_deref().map(Place::of_container).transpose()
+    }
+
+    /// The command as the runner is to start it. The user's variables are repeated, since they go over the container's.
+    fn whole_command(&self) -> Result<Vec<OsString>, JobError> {
+        let Some(container) = self.container_place()? else { return Ok(self.command.clone()) };
+        let variables = self.environment.iter().flat_map(|variable| ["--env".into(), variable.clone()]);
+        let start = ["/usr/bin/in-container".into()].into_iter().chain(variables);
+        Ok(start.chain([container.guest_path.into()]).chain(self.command.iter().cloned()).collect())
     }
 
     /// What is mounted, and where.
@@ -67,7 +79,10 @@ impl Request {
     /// Every input and share, by the path that the user gave.
     pub fn given_paths(&self) -> Result<Vec<&Path>, JobError> {
         let words = repeat("--in").zip(&self.inputs).chain(repeat("--share").zip(&self.shares));
-        words.map(|(flag, word)| Ok(Place::split(flag, word)?.0)).collect()
+        words
+            .map(|(flag, word)| Ok(Place::split(flag, word)?.0))
+            .chain(self.container.as_deref().map(Ok))
+            .collect()
     }
 
     /// The room that the inputs take on the guest's disk.
@@ -76,8 +91,7 @@ impl Request {
     }
 
     fn list_inputs(&self) -> Result<Inputs, JobError> {
-        let (inputs, mut containers) =
-            (self.input_places()?, Place::parse_all("--container", &self.containers)?);
+        let (inputs, mut containers) = (self.input_places()?, Vec::from_iter(self.container_place()?));
         if let [program, folder, ..] = &self.command[..]
             && program == "in-container"
         {
@@ -121,7 +135,7 @@ impl Script {
     /// Also returns the inputs that it has found.
     pub(crate) fn new(request: &Request) -> Result<(Self, Inputs), JobError> {
         let mut script = Self::default();
-        script.add(Piece::Record(encode_words(&request.command, &request.environment)?));
+        script.add(Piece::Record(encode_words(&request.whole_command()?, &request.environment)?));
         request.unreadable.iter().for_each(|stdin| script.add_record(stdin.record()));
         script.add_record(Record {
             data: &FileTime::after_epoch(request.clock).encode(),

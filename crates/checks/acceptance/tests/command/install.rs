@@ -6,7 +6,7 @@ use std::process::Command;
 
 use spanvm_acceptance::{Sandbox, repository};
 
-use crate::succeed;
+use crate::{exits, on_host, succeed};
 
 fn script(name: &str) -> Command {
     Command::new(repository().join("scripts").join(name))
@@ -57,4 +57,39 @@ fn package_installs_and_leaves_nothing_behind() {
     assert_works(&sandbox, "root/usr", "/usr");
     dpkg(["--purge", "spanvm"]);
     assert!(!sandbox.path("root/usr").exists());
+}
+
+fn installed(sandbox: &Sandbox, words: &str) -> Command {
+    let mut command = Command::new(sandbox.path("prefix/bin/spanvm"));
+    command.args(words.split(' '));
+    command
+}
+
+#[test]
+fn installed_program_builds_an_image() {
+    let sandbox = Sandbox::new();
+    succeed(&sandbox, script("install").arg("prefix"));
+    on_host(&sandbox, "printf '#!/bin/sh\\necho mine\\n' >tool");
+    succeed(&sandbox, &mut installed(&sandbox, "image build --out image --size 1G --add tool"));
+    assert_eq!(
+        succeed(&sandbox, &mut installed(&sandbox, "run --state state --image image -- tool")).stdout,
+        "mine\n"
+    );
+}
+
+#[test]
+#[ignore = "it takes minutes: run `make test-tools`"]
+fn installed_program_adds_x86_packages_or_names_what_they_lack() {
+    let sandbox = Sandbox::new();
+    succeed(&sandbox, script("install").arg("prefix"));
+    let clash =
+        exits(&sandbox, &mut installed(&sandbox, "image build --out image python3-numpy megahit:amd64"), 1);
+    assert!(clash.stderr.contains("Depends: python3") && !sandbox.path("image/Image").exists(), "{clash}");
+    succeed(&sandbox, &mut installed(&sandbox, "image build --out image spades:amd64 wtdbg2:amd64"));
+    let mut run = installed(&sandbox, "run --state state --image image -- sh -ec");
+    let finished = succeed(&sandbox, run.arg("dpkg --audit; spades --version; wtdbg2 --version"));
+    assert!(
+        finished.stdout.starts_with("SPAdes") && finished.last_line().starts_with("wtdbg2"),
+        "{finished}"
+    );
 }

@@ -7,6 +7,7 @@ mod cluster_file;
 mod code;
 mod confinement;
 mod console;
+mod containers;
 mod detached;
 mod disks;
 mod endings;

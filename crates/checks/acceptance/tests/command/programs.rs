@@ -27,7 +27,7 @@ const SOURCE_OUTPUT: &str = "ready\n3 3060306774\n";
 
 /// Runs a job that prints `ready`, and kills the node with the devices before the job gets a line of input.
 #[track_caller]
-fn through_a_loss(sandbox: &Sandbox, command: &mut Command) -> Finished {
+pub fn through_a_loss(sandbox: &Sandbox, command: &mut Command) -> Finished {
     let mut run = sandbox.start(command);
     run.wait_for("ready\n", LIMIT);
     strike_devices(sandbox, Signal::KILL);
@@ -71,8 +71,7 @@ fn x86_assembler_in_a_container_gives_right_contigs() {
         in-container /mnt/box sh -ec '[ ! -e /usr/bin/bash ]; echo ready
             minia -in reads.fa -kmer-size 31 -abundance-min 3 -nb-cores 2 -out out/genome >/dev/null 2>&1; read line'
         [ \"$before\" = \"$(cat /proc/mounts)\" ]";
-    let flags =
-        "--nodes 4 --cpus 2 --memory 1G --container box --share box:/mnt/box --in reads.fa --out result";
+    let flags = "--nodes 4 --cpus 2 --memory 1G --share box --share box:/mnt/box --in reads.fa --out result";
     through_a_loss(&sandbox, &mut script(&sandbox, flags, job));
     succeed(
         &sandbox,
@@ -89,9 +88,9 @@ fn container_keeps_its_links_and_sees_the_guests_inputs_shares_and_mounts() {
         ln -s /usr/bin/dash box/bin/sh; ln -s /etc/passwd box/users; ln -s /opt box/srv; touch box/opt/clash
         echo own >box/etc/passwd; echo tool >box/opt/tool; echo read >reads/a",
     );
-    let flags = "--container box:copied --share box:shared --share reads:/data --in reads/a:/opt/deep/a --in reads:/srv/clash";
+    let flags = "--share box:shared --share reads:/data --in reads/a:/opt/deep/a --in reads:/srv/clash";
     let job = r#"mkdir -p '/mnt/my disk' /scratch; mount -t tmpfs none '/mnt/my disk'; cd /scratch
-        for box in copied shared; do in-container /job/$box sh -ec '
+        cp -a /job/{shared,copied}; for box in copied shared; do in-container /job/$box sh -ec '
             for file in /users /opt/tool /data/a /opt/deep/a /srv/clash/a; do read line <$file; echo $line; done
             pwd >here; echo mounted >"/mnt/my disk/note"'
             cat here /mnt/*/note; rm here /mnt/*/note
@@ -117,6 +116,18 @@ fn link_with_two_meanings_is_refused_unless_the_user_has_chosen_one() {
     let mut run = crate::linux(&sandbox, "--in box -- in-container box /usr/bin/dash -ec");
     let own = succeed(&sandbox, run.arg("[ ! -e /other ]; read line </both; echo $line"));
     assert!(own.stdout == "own\n" && own.stderr.contains("box/other"), "{own}");
+}
+
+#[test]
+fn cpuinfo_has_x86_flags_and_no_long_word_once_an_x86_program_runs() {
+    let sandbox = Sandbox::new();
+    on_host(
+        &sandbox,
+        "mkdir box; cp -L --parents /usr/bin/cat $(ldd /usr/bin/cat | grep -o '[[:space:]]/[^ ]*') box",
+    );
+    let job = "for cat in box/usr/bin/cat 'in-container box cat' cat; do
+        $cat /proc/cpuinfo | awk '/^flags.* sse4_2 / { flags++ } length($NF) > 32 { long++ } END { print flags + 0, long + 0 }'; done";
+    assert_eq!(succeed(&sandbox, &mut script(&sandbox, "--cpus 2 --in box", job)).stdout, "2 0\n".repeat(3));
 }
 
 #[test]
