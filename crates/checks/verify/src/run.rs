@@ -48,6 +48,7 @@ pub fn run(subject: &Subject, scenario: &Scenario, seed: u64, folder: &Path) -> 
         command.args(["--disk", DISK_FILE]);
     }
     command.args(scenario.shape.node_disk.map(|size| format!("--node-disk={size}")));
+    command.args(scenario.shape.has_one_parity.then_some("--one-parity"));
     if scenario.workload.has_reads() {
         let mut reads = vec![0; READS_BYTES];
         random.fill_bytes(&mut reads);
@@ -138,7 +139,7 @@ fn play(
 fn missed_aim(scenario: &Scenario, plan: &[Fault], entries: &[Entry]) -> Option<Fault> {
     let reach = Reach::of(&Evidence { cpus: scenario.shape.cpus, entries, ..Evidence::default() });
     let is_missed = |state| scenario.paths.contains(&state) && !reach.has(state);
-    let has_missed = |fault: &Fault| matches!(fault.kind, Kind::SecondFaultAt(moment) if moment.aim().is_some_and(is_missed));
+    let has_missed = |fault: &Fault| matches!(fault.kind, Kind::SecondFaultAt(moment) if moment.aim().into_iter().chain(["two_lost"]).any(is_missed));
     plan.iter().copied().find(has_missed)
 }
 

@@ -44,6 +44,8 @@ pub struct Shape {
     pub without: Option<&'static str>,
     /// `--node-disk`, if not the default.
     pub node_disk: Option<&'static str>,
+    /// `--one-parity`.
+    pub has_one_parity: bool,
     /// `--add-round-trip`.
     pub round_trip_us: Option<u32>,
     /// Whether the nodes run on disks that can hang or fill, which slows their system calls.
@@ -74,6 +76,8 @@ const THREE: Shape = shape(3, 6, "128M", "1G");
 const MIRRORED: Shape = shape(4, 8, "128M", "1G");
 const PAIRS: Shape = Shape { cores: Some(2), ..MIRRORED };
 const STRIPED: Shape = shape(5, 8, "512M", "200M");
+/// A second fault in a repair freezes it.
+const ONE_PARITY: Shape = Shape { has_one_parity: true, ..STRIPED };
 const SMALL_LINUX: Shape = shape(5, 5, "512M", "200M");
 /// Each node has two vCPUs, which share its near pages.
 const PAIRED_LINUX: Shape = Shape { cores: Some(2), ..shape(4, 8, "512M", "320M") };
@@ -159,6 +163,7 @@ const fn shape(nodes: usize, cpus: usize, memory: &'static str, node_memory: &'s
         lines: None,
         without: None,
         node_disk: None,
+        has_one_parity: false,
         round_trip_us: None,
         has_faulty_disks: false,
         has_switchboard: false,
@@ -362,10 +367,17 @@ pub const SCENARIOS: &[Scenario] = {
             "unprotected",
             "first_output",
         ]),
-        scenario("rebuild", MUCH_MEMORY, STRIPED, Listed(IN_REBUILD))
+        scenario("rebuild", MUCH_MEMORY, ONE_PARITY, Listed(IN_REBUILD))
             .reaching(&["unprotected", "end_of_seeding"]),
-        scenario("spread-rebuild", MUCH_MEMORY, spread(STRIPED), Listed(IN_REBUILD))
+        scenario("spread-rebuild", MUCH_MEMORY, spread(ONE_PARITY), Listed(IN_REBUILD))
             .reaching(&["unprotected", "end_of_seeding"]),
+        scenario(
+            "second-loss",
+            MUCH_MEMORY,
+            spread(STRIPED),
+            Listed(&[SecondFaultAt(Repair), SecondFaultAt(NewView), SecondFaultAt(EndOfSeeding)]),
+        )
+        .reaching(&["two_lost"]),
         scenario("three-nodes", RACE, THREE, Listed(&[Kill, LongPause, CutLink, Isolate])),
         scenario("power-loss", ToyDisk, MIRRORED, Against("disk", &[Wipe, Wipe, PowerLoss])),
         scenario("litmus", LITMUS, MIRRORED, Mixed(4)).reaching(&["gatherings", "credited_writes"]),

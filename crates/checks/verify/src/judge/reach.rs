@@ -92,9 +92,9 @@ impl fmt::Display for Reach {
     }
 }
 
-/// How far the recovery had got at the episode's second fault, if it has one. That fault stops the recovery where it is,
+/// How far the recovery had got at the episode's second fault, if it has one. With one parity that fault stops the recovery where it is,
 /// so the last `status` before the healing still shows it.
-fn second_faults_states(episode: &Episode, cpus: usize) -> Option<[(&'static str, bool); 4]> {
+fn second_faults_states(episode: &Episode, cpus: usize) -> Option<[(&'static str, bool); 5]> {
     let unhealed = episode.unhealed();
     let (until_struck, rest) =
         unhealed.split_at(unhealed.iter().position(|it| it.event == Event::SecondFault)?);
@@ -109,6 +109,7 @@ fn second_faults_states(episode: &Episode, cpus: usize) -> Option<[(&'static str
         ("old_view", after.nodes.len() == before.nodes.len()),
         ("unprotected", is_unprotected),
         ("end_of_seeding", is_unprotected && is_nearly_whole),
+        ("two_lost", after.nodes.len() + 2 == before.nodes.len()),
         ("first_output", since_output.is_some_and(|time| time <= PROMPTLY)),
     ])
 }
