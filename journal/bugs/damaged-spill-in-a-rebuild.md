@@ -1,7 +1,5 @@
 # A spill file that is overwritten during a rebuild loses the guest
 
-**This bug is open.**
-
 **How it showed.** One node was killed, and another's whole spill file was overwritten at once. That node stopped during the rebuild, and the guest's memory was lost.
 
 **Cause.** The damaged pages and the dead node are two losses, and a stripe has one parity.
@@ -9,7 +7,7 @@
 **Tried.** A parity in the node's own RAM was built, and [mends up to 256 KiB in one place](little-damage-in-a-rebuild.md), or one page in each group of 1,024. Free frames, and pages that were in RAM when the file was damaged, need no more than that.
 Two more ways here are closed: [a write-back that fails](failed-write-back-loses-pages.md), and [damage that lies unread](damaged-spill-then-one-loss.md). The script's damage is far beyond all three.
 
-**Why the rest is lost.** A node spills only what does not fit, and stripes are then as wide as they may be. With up to ten nodes, a full stripe has a part on every node, and so each has lost one.
+**Why one parity loses the rest.** A node spills only what does not fit, and stripes are then as wide as they may be. With up to ten nodes, a full stripe has a part on every node, and so each has lost one.
 
 | The damaged page is | Could it be made again? |
 |---|---|
@@ -24,6 +22,8 @@ The node does stop for a page of the last two kinds, if its group cannot mend it
 and a file is mostly pages of the first three kinds, mixed with the rest in the order in which they came. One of those is enough. The host cannot tell whether the guest still needs a page, so it may not guess at one.
 
 No code can mend the script's case within the room that there is. Its memory is as good as random, and after both faults the survivors hold fewer bytes than the guest had. That takes a second copy of each spilled page on another disk,
-which a node does not have, or a second parity, [which does not fit](stdout-on-two-nodes.md).
+which a node does not have, or a second parity.
 
-**Test.** `tests/defects/cluster/damaged-spill-in-a-rebuild`, which is expected to fail.
+**Fix.** [A second parity](../second-parity.md). The node that stops is one of two losses, which [three or four nodes may not survive](stdout-on-two-nodes.md).
+
+**Test.** `tests/defects/cluster/damaged-spill-in-a-rebuild`.

@@ -1,13 +1,11 @@
 # A write waits for held output, and then for the devices' full disk
 
-**This bug is open.** Nothing is lost.
-
 **How it showed.** In [the ninth check](../ninth-check.md)'s `own-copy` scenarios, as P153, a node with no replica died and the devices' disk then filled, which leaves two good copies. Writes waited 5.0 to 5.9 s, in three runs of seven, and 6.1 s in a later one.
 
 **Cause.** Two waits come in a row. Output is [held](stdout-while-unprotected.md) until about 3.3 s after the loss. A write that comes only then finds the disk full, which is given 1.2 to 1.4 s before its copy is given up.
 The hold leaves 1.4 s for everything that follows it.
 
-**Fix.** None was tried for this case. A shorter hold lets more output leave unprotected. No patience with a failing copy after a loss was tried for [the case with one good copy](disk-fills-after-a-failover.md), and did not help there.
+**Fix.** With [a second parity](../second-parity.md), output does not wait for the repair, and the hold is gone.
 
-**Test.** `tests/defects/stalls/disk-fills-behind-held-output`, an expected failure of 11 s. An `exec` that begins at the loss took 4.7 to 5.1 s, and over 5 s in 3 runs of 6. With no full disk it took 3.6 s.
+**Test.** `tests/defects/stalls/disk-fills-behind-held-output`. An `exec` that begins at the loss takes 2.9 s. Behind the hold it took 4.7 to 5.1 s, and over 5 s in 3 runs of 6. With no full disk it took 3.6 s.
 Two earlier scripts had 2.6 to 4.9 s in six runs each, and were not kept.

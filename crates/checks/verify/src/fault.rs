@@ -133,7 +133,8 @@ impl Moment {
     pub fn aim(self) -> Option<&'static str> {
         match self {
             Self::Soon => Some("old_view"),
-            Self::NewView | Self::Repair => Some("unprotected"),
+            Self::NewView => Some("lost_in_repair"),
+            Self::Repair => Some("unprotected"),
             Self::EndOfSeeding => Some("end_of_seeding"),
             Self::FirstOutput => Some("first_output"),
             Self::EndOfGrace => None,

@@ -296,7 +296,7 @@ impl Nemesis {
     fn strike_during_recovery(&mut self, moment: Moment, node: usize) -> Result<()> {
         match moment {
             Moment::Soon => self.linger(FAILOVER_MS),
-            Moment::NewView => self.await_failover(0..1),
+            Moment::NewView => self.await_failover(0..1).and_then(|()| self.cluster.status().map(drop)),
             Moment::Repair => self.await_rebuild(),
             Moment::EndOfSeeding => self.await_end_of_seeding(),
             Moment::FirstOutput => self.await_work(),
@@ -306,7 +306,7 @@ impl Nemesis {
         self.stop_or_cut_off(node)
     }
 
-    /// Waits until so long after `status` names the new view, since output waits for the repair. The links are slow
+    /// Waits until so long after `status` names the new view. The links are slow
     /// meanwhile, or a small guest would be protected again before a fault could strike.
     fn await_failover(&mut self, milliseconds: Range<u64>) -> Result<()> {
         self.cluster.network.slow_down();

@@ -139,7 +139,7 @@ fn play(
 fn missed_aim(scenario: &Scenario, plan: &[Fault], entries: &[Entry]) -> Option<Fault> {
     let reach = Reach::of(&Evidence { cpus: scenario.shape.cpus, entries, ..Evidence::default() });
     let is_missed = |state| scenario.paths.contains(&state) && !reach.has(state);
-    let has_missed = |fault: &Fault| matches!(fault.kind, Kind::SecondFaultAt(moment) if moment.aim().into_iter().chain(["two_lost"]).any(is_missed));
+    let has_missed = |fault: &Fault| matches!(fault.kind, Kind::SecondFaultAt(moment) if moment.aim().is_some_and(is_missed));
     plan.iter().copied().find(has_missed)
 }
 

@@ -377,7 +377,7 @@ pub const SCENARIOS: &[Scenario] = {
             spread(STRIPED),
             Listed(&[SecondFaultAt(Repair), SecondFaultAt(NewView), SecondFaultAt(EndOfSeeding)]),
         )
-        .reaching(&["two_lost"]),
+        .reaching(&["lost_in_repair"]),
         scenario("three-nodes", RACE, THREE, Listed(&[Kill, LongPause, CutLink, Isolate])),
         scenario("power-loss", ToyDisk, MIRRORED, Against("disk", &[Wipe, Wipe, PowerLoss])),
         scenario("litmus", LITMUS, MIRRORED, Mixed(4)).reaching(&["gatherings", "credited_writes"]),

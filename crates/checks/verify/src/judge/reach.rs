@@ -100,6 +100,9 @@ fn second_faults_states(episode: &Episode, cpus: usize) -> Option<[(&'static str
         unhealed.split_at(unhealed.iter().position(|it| it.event == Event::SecondFault)?);
     let (before, after) = (statuses(episode.before).next_back()?, statuses(rest).next_back()?);
     let is_unprotected = !after.protected && after.nodes.len() + 1 == before.nodes.len();
+    let was_in_repair = statuses(until_struck)
+        .next_back()
+        .is_some_and(|it| !it.protected && it.nodes.len() + 1 == before.nodes.len());
     let left = Vec::from_iter(statuses(until_struck).filter_map(Status::rebuild_bytes));
     let is_nearly_whole =
         left.last().zip(left.iter().max()).is_some_and(|(&last, &most)| is_end_of_repair(last, most));
@@ -109,7 +112,7 @@ fn second_faults_states(episode: &Episode, cpus: usize) -> Option<[(&'static str
         ("old_view", after.nodes.len() == before.nodes.len()),
         ("unprotected", is_unprotected),
         ("end_of_seeding", is_unprotected && is_nearly_whole),
-        ("two_lost", after.nodes.len() + 2 == before.nodes.len()),
+        ("lost_in_repair", was_in_repair && after.nodes.len() + 2 == before.nodes.len()),
         ("first_output", since_output.is_some_and(|time| time <= PROMPTLY)),
     ])
 }
