@@ -38,7 +38,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 |---|---|---|
 | [completed-write-lost](completed-write-lost.md) | Completed disk writes were gone after a power cut | mended |
 | [backup-of-everything](backup-of-everything.md) | A backup of everything that is left of a run passes for the newest | **open** |
-| [damaged-spill-in-a-rebuild](damaged-spill-in-a-rebuild.md) | A spill file that is overwritten during a rebuild loses the guest | **open** |
+| [damaged-spill-in-a-rebuild](damaged-spill-in-a-rebuild.md) | A spill file that is overwritten during a rebuild loses the guest | mended |
 | [damaged-spill-then-one-loss](damaged-spill-then-one-loss.md) | Damage lay unread in a spill file, and the next loss ended the guest | mended |
 | [declined-replica-never-moves](declined-replica-never-moves.md) | Protection never returned after a node had no room for a replica | mended |
 | [disk-fills-before-its-claim](disk-fills-before-its-claim.md) | A disk that fills just before a failover loses the guest | mended |
@@ -77,7 +77,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [spill-room-counted-twice](spill-room-counted-twice.md) | Nodes on one disk each counted on all of its room | mended |
 | [stale-replica-blocks-protection](stale-replica-blocks-protection.md) | A restarted node needed twice the room for its replica | mended |
 | [stale-snapshot-after-exec](stale-snapshot-after-exec.md) | A snapshot was resumed although `exec` had seen the guest go further | mended |
-| [stdout-on-two-nodes](stdout-on-two-nodes.md) | Output leaves unprotected where protection cannot be back in five seconds | **open** |
+| [stdout-on-two-nodes](stdout-on-two-nodes.md) | Half of the nodes cannot go on, so two nodes speak unprotected | **open** |
 | [stdout-while-unprotected](stdout-while-unprotected.md) | Stdout and packets left while one more loss would take the guest | mended |
 | [rack-shutdown-shrinks-the-guest-first](rack-shutdown-shrinks-the-guest-first.md) | SIGTERM to every node shrank the guest to two before it was suspended | mended |
 | [late-node-spends-snapshot](late-node-spends-snapshot.md) | A node that joined a resumed guest late spent its snapshot | mended |
@@ -218,14 +218,14 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [crowded-kernel-stands-still](crowded-kernel-stands-still.md) | Among many busy vCPUs for each core, threads that start processes stand still | **open** |
 | [devices-move-to-a-hung-disk](devices-move-to-a-hung-disk.md) | Writes stood still for 13 s when the devices moved to a hung disk | mended |
 | [disk-fills-after-a-failover](disk-fills-after-a-failover.md) | Writes wait for a new replica, if one is lost and another's disk then fills | **open** |
-| [disk-fills-behind-held-output](disk-fills-behind-held-output.md) | A write waits for held output, and then for the devices' full disk | **open** |
+| [disk-fills-behind-held-output](disk-fills-behind-held-output.md) | A write waits for held output, and then for the devices' full disk | mended |
 | [disk-fills-in-a-long-repair](disk-fills-in-a-long-repair.md) | Writes stood still until memory was repaired, if the devices' disk filled meanwhile | mended |
 | [disk-hangs-during-a-failover](disk-hangs-during-a-failover.md) | Writes stood still for 13 s when the devices' next disk hung during the failover | mended |
 | [disk-hangs-in-a-long-repair](disk-hangs-in-a-long-repair.md) | Writes stand still until memory is repaired, if the devices' disk hangs after a failover | **open** |
 | [drain-of-leader-delays-failover](drain-of-leader-delays-failover.md) | A drain of the leader delayed a failover beyond five seconds | mended |
 | [eleven-nodes-fail-over-late](eleven-nodes-fail-over-late.md) | Among eleven nodes, the loss of large packets to one paused the guest for 7 s | mended |
 | [hot-page-starves-a-vcpu](hot-page-starves-a-vcpu.md) | One of 128 vCPUs on a hot page stood still for over five seconds | mended |
-| [hung-disk-with-spilled-pages](hung-disk-with-spilled-pages.md) | A loss beside a disk that hangs under spilled pages freezes the guest | **open** |
+| [hung-disk-with-spilled-pages](hung-disk-with-spilled-pages.md) | A loss beside a disk that hangs under spilled pages freezes the guest | mended |
 | [kernel-waits-behind-programs](kernel-waits-behind-programs.md) | A gathered guest that thrashed took seconds to answer, and over five around a loss | mended |
 | [lock-starves-among-hundreds](lock-starves-among-hundreds.md) | Among hundreds of vCPUs, some wait for a test-and-set lock for over five seconds | **open** |
 | [lockups-at-boot-on-slow-links](lockups-at-boot-on-slow-links.md) | A Linux that may not be gathered reports lockups while it boots on slow links | **open** |

@@ -85,6 +85,8 @@ pub struct Coverage {
     pub failed_claims: u64,
     /// How often a node's disk lost its second parity.
     pub lost_logs: u64,
+    /// Output that degraded stripes protected after the repair, since the new ones were given up.
+    pub outputs_on_spare_parity: u64,
     /// Faults that struck between a failover's first commit and the end of its repair.
     pub faults_in_repair: u64,
     /// Those that struck about when a failover's recovery grace ended.
@@ -178,6 +180,7 @@ impl std::ops::AddAssign for Coverage {
         self.views_without_parity += other.views_without_parity;
         self.failed_claims += other.failed_claims;
         self.lost_logs += other.lost_logs;
+        self.outputs_on_spare_parity += other.outputs_on_spare_parity;
         self.faults_in_repair += other.faults_in_repair;
         self.faults_at_end_of_grace += other.faults_at_end_of_grace;
         self.outputs_after_repair += other.outputs_after_repair;

@@ -50,6 +50,8 @@ pub(crate) struct World {
     pub entered_at: Duration,
     /// The last epoch that a view of two members has committed.
     last_commit_of_two: Option<Epoch>,
+    /// Whether the newest view lacks some stripes, or makes those that the one before it lacked.
+    has_begun_without_parity: bool,
     ledger: Ledger,
     /// Made for the first chunk.
     replayer: Option<Replayer>,
@@ -81,6 +83,7 @@ impl World {
             view,
             entered_at: now,
             last_commit_of_two: None,
+            has_begun_without_parity: false,
             ledger,
             replayer: None,
             client,
@@ -273,12 +276,19 @@ impl World {
         Ok(())
     }
 
-    /// Nothing is released unless it is protected, or the last commit had only two members.
+    /// Nothing is released unless it is protected, or the last commit had only two members, or parity has had no room.
     fn judge_new_output(&mut self, id: NodeId) -> Result<(), Violation> {
-        let engine = &self.nodes[&id].engine;
-        let is_a_pair = self.view.members.len() < MIN_PROTECTED_MEMBERS
-            || Some(engine.membership().epoch) <= self.last_commit_of_two;
-        if self.view.shape.protect && !is_a_pair {
+        let (engine, view) = (&self.nodes[&id].engine, &self.view);
+        let status = engine.membership();
+        let is_a_pair =
+            view.members.len() < MIN_PROTECTED_MEMBERS || Some(status.epoch) <= self.last_commit_of_two;
+        let is_refusal = |news: &String| {
+            news.starts_with(&format!("view {}:", view.id)) && news.contains("parity is not made")
+        };
+        if self.has_begun_without_parity || status.history.iter().any(is_refusal) {
+            self.coverage.outputs_on_spare_parity +=
+                u64::from(status.protected && !self.has_begun_without_parity);
+        } else if view.shape.protect && !is_a_pair {
             ensure!(engine.is_protected(), "node {id} released output that one more loss would take back");
             self.coverage.outputs_after_repair +=
                 u64::from(engine.status().rollback.is_some_and(|it| it.view == self.view.id));
@@ -323,6 +333,8 @@ impl World {
         self.coverage.views += 1;
         self.coverage.rebuilds += u64::from(view.inheritances.iter().any(|slab| slab.from.slabs.len() > 1));
         let has_lost_member = view.members.len() < self.view.members.len();
+        self.has_begun_without_parity =
+            !view.covers_all(view.stripes.iter().filter(|it| it.seeded || has_lost_member));
         (self.view, self.entered_at) = (view, self.now);
         self.handle_new_view(has_lost_member);
         Ok(())

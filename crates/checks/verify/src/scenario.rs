@@ -364,7 +364,7 @@ pub const SCENARIOS: &[Scenario] = {
         scenario("links", INTERRUPTS, STRIPED, Listed(&[Reset, SlowLinks, SlowLoss, ResetInRecovery])),
         scenario("second-fault", MEMORY, SLOW_TO_NOTICE, Listed(IN_RECOVERY)).reaching(&[
             "old_view",
-            "unprotected",
+            "lost_in_repair",
             "first_output",
         ]),
         scenario("rebuild", MUCH_MEMORY, ONE_PARITY, Listed(IN_REBUILD))

@@ -58,8 +58,8 @@ pub enum Gate {
     AwaitsCommit,
     /// Not before the view's repair has ended.
     AwaitsRepair,
-    /// Not before there is more room, or another replica.
-    Closed,
+    /// Not before a second replica has been filled.
+    AwaitsReplica,
 }
 
 /// Why a node has stopped its vCPUs.

@@ -36,13 +36,17 @@ impl Ledger {
 
     /// Whether committed output may leave.
     ///
-    /// A guest that is down to two members cannot go on without either, whatever they hold. It speaks all the same, and does not
-    /// fall silent because a third has come.
+    /// It waits for a repair, but never for the operator: not on two members, nor where parity or a second replica has no room.
+    /// Such a guest does not fall silent when a node or some room comes, either.
     pub fn gate(&self) -> Gate {
-        let has_copies = self.replicas.current.iter().filter(|replica| replica.seeded).count() >= MIN_COPIES;
-        let is_a_pair = self.view.members.len().min(self.commits.view.members.len()) < MIN_PROTECTED_MEMBERS;
-        if self.view.shape.tolerance.unprotected_output
-            || is_a_pair
+        let (view, replicas) = (&self.view, &self.replicas.current);
+        let has_copies =
+            replicas.iter().filter(|replica| replica.seeded).count() >= MIN_COPIES.min(replicas.len());
+        let is_beyond_repair = view.members.len().min(self.commits.view.members.len())
+            < MIN_PROTECTED_MEMBERS
+            || !view.covers_all(self.stripes_relied_on());
+        if view.shape.tolerance.unprotected_output
+            || is_beyond_repair
             || has_copies && self.is_memory_protected()
         {
             Gate::Open
@@ -51,7 +55,7 @@ impl Ledger {
         } else if !self.commits.whole {
             Gate::AwaitsRepair
         } else {
-            Gate::Closed
+            Gate::AwaitsReplica
         }
     }
 
