@@ -72,6 +72,9 @@ pub enum Event {
 pub struct Status {
     pub state: String,
     pub protected: bool,
+    /// How many nodes it could lose together.
+    #[serde(default)]
+    pub survives: usize,
     pub view: u64,
     pub epoch: u64,
     pub detail: Option<String>,
@@ -174,7 +177,7 @@ impl fmt::Display for Entry {
             Event::Sent(byte) => write!(out, "input   {}", char::from(*byte)),
             Event::Line(line) => write!(out, "guest   {line}"),
             Event::Notice(line) => write!(out, "client  {line}"),
-            Event::Status(Status { state, protected, view, epoch, detail, nodes }) => {
+            Event::Status(Status { state, protected, view, epoch, detail, nodes, .. }) => {
                 write!(out, "status  {state} protected={protected} view={view} epoch={epoch}")?;
                 for Member { id, address, vcpus, vcpus_now, roles, .. } in nodes {
                     write!(out, " [{address} id={id} vcpus={vcpus_now}/{vcpus} {}]", roles.join(","))?;

@@ -51,6 +51,8 @@ pub(crate) struct Nemesis {
     pub random: ChaCha8Rng,
     /// Whether each fault waits until the vCPUs are gathered.
     pub aims_at_gathered: bool,
+    /// Whether each fault waits until a join has brought the second parity back.
+    pub aims_at_two_parities: bool,
     pub recoveries: Vec<Recovery>,
     /// The node that has good cause to stop by itself.
     pub may_stop: Option<usize>,
@@ -437,7 +439,8 @@ impl Nemesis {
             status = it.cluster.status()?;
             let members = status.nodes.iter().filter_map(|member| it.cluster.node_of(member)).count();
             let size = it.cluster.size();
-            Ok(status.state == "running" && status.protected && members == size && status.nodes.len() == size)
+            let is_protected = status.protected && (status.survives == 2 || !it.aims_at_two_parities);
+            Ok(status.state == "running" && is_protected && members == size && status.nodes.len() == size)
         })?;
         Ok(status)
     }

@@ -63,6 +63,7 @@ pub fn run(subject: &Subject, scenario: &Scenario, seed: u64, folder: &Path) -> 
         recorder: recorder.clone(),
         random,
         aims_at_gathered: scenario.paths.contains(&"gathered"),
+        aims_at_two_parities: scenario.paths.contains(&"lost_in_repair"),
         recoveries: Vec::new(),
         may_stop: None,
         repairs: 0,
