@@ -76,7 +76,7 @@ pub trait Bus {
     fn note_fence(&mut self, _range: Option<Range<u64>>, _asid: Option<u16>) {}
 
     /// A handler has returned to user mode. Says whether the run should end there, with [`Exit::Limit`].
-    fn note_return_to_program(&mut self) -> bool {
+    fn note_return_to_program(&mut self, _was_interrupt: bool) -> bool {
         false
     }
 

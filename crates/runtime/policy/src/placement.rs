@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use spanvm_sync::Mutex;
 use spanvm_units::{GuestTime, NodeId, View};
 
+use crate::lending::KernelStalls;
 use crate::{Activity, Grouping, Hosts, Lending, Offer, Placement, Steering, Switches, Tally, WINDOW_TICKS};
 
 /// With more, even a trial of gathering takes seconds to give each vCPU a few slices.
@@ -54,6 +55,7 @@ struct Tallies {
     next: Placement,
     /// The node that is then to have the kernel, and to lend harts.
     lender: Option<NodeId>,
+    stalls: KernelStalls,
 }
 
 impl Report {
@@ -74,9 +76,13 @@ impl Offer {
 impl Placer {
     /// Starts afresh in a new view, with only the lesson of the last.
     pub(crate) fn enter_view(&mut self, now: GuestTime, offer: Option<Offer>, switches: Switches) {
-        let Tallies { running, staging, steering, .. } = self.tallies.get_mut();
+        let Tallies { running, staging, steering, stalls, .. } = self.tallies.get_mut();
         let lesson = steering.lesson().or(staging.tally.lesson).or(running.lesson);
-        let tallies = Tallies { running: Tally { lesson, ..Tally::default() }, ..Tallies::default() };
+        let tallies = Tallies {
+            running: Tally { lesson, ..Tally::default() },
+            stalls: stalls.for_next_view(),
+            ..Tallies::default()
+        };
         *self = Self { since: now, offer, vcpus: 0, devices: None, switches, tallies: Mutex::leaf(tallies) };
     }
 
@@ -116,6 +122,7 @@ impl Placer {
             elapsed: now.0.saturating_sub(std::mem::replace(&mut self.since, now).0),
             written_pages: pages.written as u64,
             offer,
+            has_kernel_stalled: self.tallies.get_mut().stalls.are_remembered(now),
             devices_offer: offer.filter(|_| has_devices),
             ..std::mem::take(&mut self.tallies.get_mut().running)
         };
@@ -134,21 +141,21 @@ impl Placer {
         let Report { tally, activities } = std::mem::take(&mut tallies.staging);
         let [offer, devices_offer] =
             [tally.offer, tally.devices_offer].map(|offer| self.acceptable(offer, tally.is_repairing));
-        let tally = Tally { offer, devices_offer, ..tally };
+        let was_spread = tallies.next.or(tallies.lender).is_none();
+        let tally =
+            tallies.stalls.handle_tally(Tally { offer, devices_offer, ..tally }, was_spread, self.since);
         tallies.last = tally;
         if ended_with_move {
             return tally;
         }
         let Tallies { steering, grouping, next, lender, .. } = tallies;
-        let lends = self.switches.lending != Lending::Never && tally.has_booted;
-        if lends {
-            steering.handle_lending(&tally);
-        } else if self.switches.shuffles {
+        if self.switches.shuffles {
             grouping.shuffle(tally.elapsed);
         } else if grouping.handle_epoch(tally.elapsed, &activities, tally.offer, next.is_some()) {
             steering.handle_new_group();
         }
         *next = steering.handle_tally(tally);
+        let lends = self.switches.lending.applies(&tally, next.is_some());
         *lender = next.or(*lender).or(self.devices).filter(|_| lends);
         tally
     }

@@ -23,9 +23,8 @@ use crate::timesheet::{Between, Timesheet};
 use crate::turns::Taker;
 use crate::write_predictor::{RecentLoads, WritePredictor};
 use crate::{
-    Account, Cpu, Crowd, Ending, Grain, Grains, Guess, Heuristic, Lending, LineUse, Offer, Outings, PinHold,
-    Placer, Quantum, RecoveryGrace, SliceAdvice, Streams, Switches, Tally, TimerHold, Turns, WorkingSet,
-    WriteShare,
+    Account, Cpu, Ending, Grain, Grains, Guess, Heuristic, Lending, LineUse, Offer, Outings, PinHold, Placer,
+    Quantum, RecoveryGrace, SliceAdvice, Streams, Switches, Tally, TimerHold, Turns, WorkingSet, WriteShare,
 };
 
 /// An instruction may need two lines, and only one is kept for it. So one that has missed so often asks for pages.
@@ -208,10 +207,13 @@ impl Policy {
         self.grains.on_move(self.placer.next().0.is_some());
         match self.placer.next().0 {
             Some(_) => self.grains.renting.on_gathering(self.placer.last_tally().may_fit_one_node()),
-            None if !was_gathered => return,
+            None if !was_gathered => {}
             None => self.grains.renting.on_spreading(self.placer.last_tally().relies_on_lines, now),
         }
-        (self.contested, self.hot_pages, self.grains.splits) = Default::default();
+        if was_gathered || self.placer.next().0.is_some() {
+            (self.contested, self.hot_pages, self.grains.splits) = Default::default();
+        }
+        self.grains.splits.skips_trials = self.placer.next_lender().is_some();
     }
 
     /// An epoch ends for a vCPU.
@@ -237,6 +239,7 @@ impl Policy {
     ) -> SliceAdvice {
         history.is_kernel_first = is_gathered && self.uses(Heuristic::KernelFirst);
         history.timesheet.vote(cpu.space);
+        history.timesheet.is_in_kernel = !cpu.is_user;
         let contested_ticks = history.timesheet.begin_slice(now);
         let holds_timer = contested_ticks > 0 && !cpu.is_user && self.uses(Heuristic::TimerHold);
         // No other node waits for the pins of gathered vCPUs.
@@ -272,10 +275,11 @@ impl Policy {
         history.timesheet.begin_slice(now);
     }
 
-    /// Whether the kernel's node should lend a hart that is about to run its program. Gathered vCPUs own their lines, and
-    /// so all stay for as long as the node rents.
-    pub fn should_lend(&self, outings: &mut Outings, cpu: Cpu, crowd: &Crowd, is_gathered: bool) -> bool {
-        outings.should_leave(cpu, crowd, is_gathered && self.grains.renting.is_on())
+    /// Whether the kernel's node may lend a hart. Gathered vCPUs own their lines, and so all stay for as long as the node rents.
+    /// And they lend only threads, since separate programs do better spread, with their own parts of the kernel beside them.
+    pub fn may_lend(&self, outings: &Outings, is_gathered: bool) -> bool {
+        let suits = !self.grains.renting.is_on() && (outings.is_thread() || outings.is_out());
+        !is_gathered || suits || self.switches.lending == Lending::Random
     }
 
     /// A hart leaves for another node, instead of running.
@@ -370,6 +374,7 @@ impl Policy {
         // Only pages are pinned, and served in turn. And on a slow link a line takes as long as its page.
         let may_rent = history.misses_at.1 <= MOST_LINE_MISSES
             && (!history.is_boosted(cpu) || self.grains.is_split(page))
+            && !(situation.is_gathered && self.grains.is_split(page))
             && !history.timesheet.is_stalled()
             && !self.turns.are_taken()
             && !self.working_set.is_link_slow();

@@ -6,6 +6,8 @@
 //! One node that wants the page whole spoils the trial for all. So trials begin only at the start of an *era* of the guest's
 //! clock, and after each failure only in every fourth of the eras that were left. The nodes then begin together, with no message.
 //!
+//! While harts are lent, threads that share truly are grounded. So a page is then split at once, and with no trial.
+//!
 //! False sharing leaves no trace once the words are shared out, so a page that has been quiet for a while is tried whole again.
 
 use std::sync::atomic::AtomicU32;
@@ -20,6 +22,8 @@ const ERA_TICKS: u64 = GuestTime::TICKS_PER_SECOND / 50;
 const QUIET_ERAS: u64 = 100;
 /// In an era, for a trial to follow.
 const ENOUGH_MISSES: u32 = 4;
+const ENOUGH_WITHOUT_TRIAL: u32 = 12;
+const ENDLESS_MISSES: u32 = 1 << 24;
 /// Each vCPU may miss so often while the words are being shared out.
 const ALLOWED_MISSES: u32 = 64;
 /// A vCPU that spins on a word shares it truly. It also misses less the longer it has to wait, so its misses count many times.
@@ -31,6 +35,7 @@ pub(crate) struct Splits {
     /// The page that is split in each place. Every miss asks, so that is kept apart.
     split: Box<[AtomicU32]>,
     trials: Box<[Mutex<Trial>]>,
+    pub skips_trials: bool,
 }
 
 #[derive(Default)]
@@ -61,7 +66,7 @@ impl Default for Stage {
 impl Default for Splits {
     fn default() -> Self {
         let split = (0..PLACES).map(|_| NO_PAGE.into()).collect();
-        Self { split, trials: (0..PLACES).map(|_| Mutex::default()).collect() }
+        Self { split, trials: (0..PLACES).map(|_| Mutex::default()).collect(), skips_trials: false }
     }
 }
 
@@ -80,6 +85,11 @@ impl Splits {
             *trial = Trial { page, ..Trial::default() };
         }
         trial.handle_miss(era, ALLOWED_MISSES * vcpus as u32, if was_spinning { SPINNERS_MISS } else { 1 });
+        if self.skips_trials
+            && matches!(trial.stage, Stage::Whole(ENOUGH_WITHOUT_TRIAL..) | Stage::Split { .. })
+        {
+            trial.stage = Stage::Split { rate: ENDLESS_MISSES, left: ENDLESS_MISSES };
+        }
         self.publish(trial);
     }
 

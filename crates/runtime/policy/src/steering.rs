@@ -84,8 +84,16 @@ pub struct Tally {
     pub longest_fight: u64,
     /// The same, for all waits for pages and devices.
     pub longest_stall: u64,
+    /// How many of the fights were a kernel's.
+    pub kernel_fights: u64,
+    /// How long those took.
+    pub kernel_fighting: u64,
     /// Whether any vCPU has run a program, which ends the boot.
     pub has_booted: bool,
+    /// Whether the kernel runs at high addresses, as one does that leaves the low ones to programs.
+    pub expects_programs: bool,
+    /// Whether some node remembers that spreading that kernel has lately stalled it.
+    pub has_kernel_stalled: bool,
     /// Whether a node is rebuilding or seeding.
     pub is_repairing: bool,
     /// Whether output waits until that is done.
@@ -159,8 +167,6 @@ pub struct Steering {
     link_is_slow_until: u64,
     /// As the last window outside a trial was.
     is_busy_with_lines: bool,
-    /// Whether gathered vCPUs can have the other nodes' cores too, as long as they use whole pages.
-    lends: bool,
     /// For how long the windows have been so, and when the vCPUs were last gathered or spread.
     busy_for: u64,
     switched_at: u64,
@@ -203,8 +209,12 @@ impl Tally {
         self.active = self.active.saturating_add(other.active);
         self.fighting = self.fighting.saturating_add(other.fighting);
         self.longest_fight = self.longest_fight.max(other.longest_fight);
+        self.kernel_fights = self.kernel_fights.saturating_add(other.kernel_fights);
+        self.kernel_fighting = self.kernel_fighting.saturating_add(other.kernel_fighting);
         self.longest_stall = self.longest_stall.max(other.longest_stall);
         self.has_booted |= other.has_booted;
+        self.expects_programs |= other.expects_programs;
+        self.has_kernel_stalled |= other.has_kernel_stalled;
         self.is_repairing |= other.is_repairing;
         self.is_repair_awaited |= other.is_repair_awaited;
         self.is_output_pressing |= other.is_output_pressing;
@@ -295,7 +305,7 @@ impl Steering {
         let may_leave = self.winner.is_none_or(|winner| self.now + so_far.elapsed >= winner.stays_until);
         self.trial.is_some()
             || if self.placement.is_some() {
-                may_leave && so_far.lacks_cores() && !self.lends
+                may_leave && so_far.lacks_cores()
             } else {
                 lately.elapsed >= WINDOW_TICKS / 2 && lately.is_thrashing()
             }
@@ -340,14 +350,6 @@ impl Steering {
     /// Some vCPUs are about to be [grouped](crate::grouping), so the window in which they fought is not to be judged.
     pub fn handle_new_group(&mut self) {
         self.is_window_void = true;
-    }
-
-    /// Harts are [lent](crate::Lending) after this epoch. Spreading then adds nothing, unless the vCPUs rely on lines.
-    pub fn handle_lending(&mut self, tally: &Tally) {
-        self.lends = !tally.relies_on_lines;
-        if let Some(offer) = tally.best_offer().filter(|_| self.lends && self.winner.is_none()) {
-            (self.placement, self.trial) = (self.placement.or(Some(offer.node)), None);
-        }
     }
 
     /// Whether the vCPUs should use chunks, though no node may be fetching lines yet.
@@ -411,7 +413,7 @@ impl Steering {
         let may_soon_fit = window.relies_on_lines
             && self.busy_for < BUSY_BEFORE_CHUNKS.min((self.now - self.switched_at) / 2);
         let is_promising = match self.placement {
-            Some(_) if is_in_slow_exchange || self.lends || may_soon_fit => false,
+            Some(_) if is_in_slow_exchange || may_soon_fit => false,
             Some(_) => (has_stayed || has_collapsed && self.is_busy_with_lines) && window.lacks_cores(),
             None if self.best_gathered_speed > 0 && window.speed() > self.best_gathered_speed => false,
             None => {

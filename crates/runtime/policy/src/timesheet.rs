@@ -12,6 +12,8 @@ const SHEET_TICKS: u64 = GuestTime::TICKS_PER_SECOND / 1000;
 const SLOWEST_INSTRUCTION_TICKS: u64 = GuestTime::TICKS_PER_SECOND / 250_000;
 /// One that has fallen so far behind is *stalled*.
 pub(crate) const LONGEST_STALL_TICKS: u64 = GuestTime::TICKS_PER_SECOND / 5;
+/// A longer wait is likely to be for a commit.
+const LONGEST_KERNEL_FIGHT_TICKS: u64 = GuestTime::TICKS_PER_SECOND / 100;
 
 /// What a vCPU does between two slices.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -39,6 +41,8 @@ pub(crate) struct Timesheet {
     stall: u64,
     /// The same, for contested pages alone.
     fight: u64,
+    /// Whether the next slice begins in the kernel.
+    pub is_in_kernel: bool,
 }
 
 impl Timesheet {
@@ -53,6 +57,10 @@ impl Timesheet {
         let fought = if self.wait == Between::ContestedPage { waited } else { 0 };
         self.tally.fighting += fought;
         self.fight += fought;
+        if std::mem::take(&mut self.is_in_kernel) && fought > 0 {
+            self.tally.kernel_fights += 1;
+            self.tally.kernel_fighting += fought.min(LONGEST_KERNEL_FIGHT_TICKS);
+        }
         match self.wait {
             Between::Other => self.make_up(waited),
             Between::Core => {}

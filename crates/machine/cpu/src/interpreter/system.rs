@@ -30,7 +30,8 @@ pub(super) fn execute(
         System::Sret => {
             hart.retired += 1;
             hart.leave_handler();
-            let stops = hart.privilege == Privilege::User && bus.note_return_to_program();
+            let stops = hart.privilege == Privilege::User
+                && bus.note_return_to_program(hart.csrs.scause.cast_signed() < 0);
             return Ok(stops.then_some(Exit::Limit));
         }
         System::Wfi => {

@@ -485,8 +485,8 @@ impl<M: GuestMemory> Bus for MemoryBus<'_, M> {
         self.fenced.add_done(self.tlb.0.into(), range, asid);
     }
 
-    fn note_return_to_program(&mut self) -> bool {
-        self.is_leaving = self.memory.handle_return_to_program();
+    fn note_return_to_program(&mut self, was_interrupt: bool) -> bool {
+        self.is_leaving = self.memory.handle_return_to_program(was_interrupt);
         self.is_leaving
     }
 

@@ -187,7 +187,7 @@ pub(crate) trait GuestMemory {
     fn end_time_slice(&mut self, page: PageNumber, kept_writing: bool) -> bool;
 
     /// The kernel has returned to a program. Says whether the run should end there.
-    fn handle_return_to_program(&mut self) -> bool;
+    fn handle_return_to_program(&mut self, was_interrupt: bool) -> bool;
 
     /// Whether the run must end, with [`Exit::Idle`], before anything that needs the kernel's node.
     fn is_borrowed(&self) -> bool;

@@ -9,7 +9,7 @@
 
 use spanvm_planted::planted;
 use spanvm_profile::Count;
-use spanvm_units::{NodeId, VcpuId};
+use spanvm_units::{Access, NodeId, PageNumber, VcpuId};
 
 use super::Dispatcher;
 use crate::checkpoint::InFlight;
@@ -29,6 +29,11 @@ pub(super) fn hop(guest: &Dispatcher, state: &mut VcpuState) {
     node.count(Count::Loans, (!state.is_borrowed()).into());
     let (peer, step) = state.depart(node);
     node.send_in(node.epoch, peer, Message::Loan(id, step), Urgency::AtOnce);
+}
+
+/// Whether a page has lately gone from this node to another.
+pub(super) fn is_taken(guest: &Dispatcher, page: PageNumber) -> bool {
+    guest.node.policy.is_contested(page) && guest.memory(|memory| memory.peek(page, Access::Read)).1
 }
 
 /// A borrower is about to cut the epoch.

@@ -388,6 +388,7 @@ impl Dispatcher {
             self.devices.as_mut().is_some_and(|devices| devices.is_output_pressing(node));
         let report = self.node.policy.placer.on_cut(now, pages, has_vcpus, self.devices.is_some());
         let is_repairing = self.node.is_protected() && !self.checkpoints.is_whole();
+        let expects_programs = self.vcpus.iter_mut().any(|state| state.cpu().pc.cast_signed() < 0);
         let tally = Tally {
             relies_on_lines: self.node.policy.grains.renting.is_on(),
             is_busy_with_lines: self.node.policy.grains.calls_for_chunks(),
@@ -395,6 +396,7 @@ impl Dispatcher {
             is_repairing,
             is_repair_awaited: self.devices.as_mut().is_some_and(Devices::awaits_repair),
             has_booted: self.node.policy.has_booted(),
+            expects_programs,
             is_output_pressing,
             has_exchange,
             is_link_slow: self.node.policy.working_set.knows_of_slow_link(),

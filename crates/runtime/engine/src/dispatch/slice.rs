@@ -221,7 +221,9 @@ impl Slice<'_> {
         let now = node.now();
         node.policy.on_slice_end(&mut self.state.history, now, retired, ending);
         if let Some(loans) = &mut self.state.loans {
-            loans.outings.end_slice(now, retired, cpu.is_user, ending);
+            loans
+                .outings
+                .end_slice(now, retired, cpu.is_user, ending, |page| lending::is_taken(self.guest, page));
         }
         if retired >= HEADWAY_INSTRUCTIONS {
             self.state.vcpu.hart.headway_at = now;
@@ -362,12 +364,13 @@ impl GuestMemory for SliceMemory<'_> {
         if miss.access == Access::Write {
             node.rents_to_write(page);
         }
-        let advice =
-            match node.policy.on_miss(self.history, miss, !node.is_home_of(page), self.guest.situation()) {
-                // A borrower has no checkpoint to add a delegation to.
-                Advice::Delegate(access) if self.loans.is_some() => Advice::FetchPage(access),
-                advice => advice,
-            };
+        let mut situation = self.guest.situation();
+        situation.is_gathered |= self.loans.as_ref().is_some_and(|loans| loans.outings.is_grounded());
+        let advice = match node.policy.on_miss(self.history, miss, !node.is_home_of(page), situation) {
+            // A borrower has no checkpoint to add a delegation to.
+            Advice::Delegate(access) if self.loans.is_some() => Advice::FetchPage(access),
+            advice => advice,
+        };
         *self.time_slice = (advice == Advice::TimeSlice).then_some(page);
         self.advice = Some(advice);
         advice
@@ -429,8 +432,8 @@ impl GuestMemory for SliceMemory<'_> {
         is_wanted
     }
 
-    fn handle_return_to_program(&mut self) -> bool {
-        self.loans.as_mut().is_some_and(|loans| loans.outings.handle_return())
+    fn handle_return_to_program(&mut self, was_interrupt: bool) -> bool {
+        self.loans.as_mut().is_some_and(|loans| loans.outings.handle_return(was_interrupt))
     }
 
     fn is_borrowed(&self) -> bool {

@@ -101,11 +101,12 @@ impl VcpuState {
         let cpu = self.cpu();
         match &mut self.loans {
             Some(loans) if !loans.is_borrower => {
-                loans.peer != node.id
-                    && self.vcpu.hart.may_be_tentative()
+                let may_leave =
+                    loans.peer != node.id && node.policy.may_lend(&loans.outings, node.is_gathered());
+                self.vcpu.hart.may_be_tentative()
                     && cpu.retired != loans.arrived_with
                     && !cpu.is_interrupt_due
-                    && node.policy.should_lend(&mut loans.outings, cpu, &node.crowd, node.is_gathered())
+                    && loans.outings.should_leave(cpu, &node.crowd, may_leave)
             }
             _ => self.is_due_back(node),
         }

@@ -328,7 +328,8 @@ impl VcpuState {
             _ if self.history.was_spinning() && !cpu.is_interrupt_due => Rank::Spinning,
             _ if self.history.is_boosted(cpu) || self.history.resumes_first(cpu) => Rank::Boosted,
             _ if self.is_visiting() => Rank::Boosted,
-            _ if !self.pins.is_empty() => Rank::Pinning,
+            // A hart on another node may be waiting for the line that it has missed.
+            _ if !self.pins.is_empty() || self.loans.is_some() && self.missed.is_some() => Rank::Pinning,
             _ if self.history.quantum.is_spent() => Rank::Ordinary,
             _ if self.history.quantum.was_cut_short() => Rank::Resuming,
             _ => Rank::Continuing,
