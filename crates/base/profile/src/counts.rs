@@ -81,7 +81,6 @@ counts! {
     DelegationWaits "delegation_waits" "Delegations that waited here for a word to change",
     CrossingDelegations "crossing_delegations" "Delegations that came back after a cut, and were added to its checkpoint",
     TimeSlices "time_slices" "Time slices that vCPUs had on pages that several nodes write all the time",
-    Turns "turns" "Turns that this node has had, while the nodes ran one at a time",
     Epochs "epochs" "Epochs that were cut",
     CommitMicros "commit_micros" "Microseconds from the cuts of epochs to their commits",
     FenceMessages "fence_messages" "Remote fences and their acknowledgments that were sent to other nodes",

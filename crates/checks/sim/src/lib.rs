@@ -109,8 +109,6 @@ pub struct Coverage {
     pub crossing_delegations: u64,
     /// Time slices on hot pages.
     pub time_slices: u64,
-    /// Turns that nodes had, while they ran one at a time.
-    pub turns: u64,
     /// Pages that were asked for ahead of need.
     pub prefetches: u64,
     /// The same for pages that runahead found.
@@ -192,7 +190,6 @@ impl std::ops::AddAssign for Coverage {
         self.delegation_waits += other.delegation_waits;
         self.crossing_delegations += other.crossing_delegations;
         self.time_slices += other.time_slices;
-        self.turns += other.turns;
         self.runahead_pages += other.runahead_pages;
         self.evictions += other.evictions;
         self.skipped_clears += other.skipped_clears;

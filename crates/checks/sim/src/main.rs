@@ -31,19 +31,16 @@ struct Arguments {
     /// Keep moving the vCPUs to any nodes, as groups might have them.
     #[arg(long)]
     shuffle: bool,
-    /// Have the nodes take turns all the time, given `--without gathering`.
     #[arg(long)]
-    turns: bool,
     /// How many to run at once. The default is one for each core.
     #[arg(long)]
     threads: Option<usize>,
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, seeds, setup, mut without, lines, lending, shuffle, turns, threads } =
-        Arguments::parse();
+    let Arguments { seed, seeds, setup, mut without, lines, lending, shuffle, threads } = Arguments::parse();
     without.lending = lending;
-    (without.lines, without.shuffles, without.forces_turns) = (lines, shuffle, turns);
+    (without.lines, without.shuffles) = (lines, shuffle);
     let (next, failures, coverage) = (AtomicU64::new(0), AtomicU64::new(0), Mutex::new(Coverage::default()));
     let run_seeds = || {
         while let Some(number) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|&number| number < seeds) {

@@ -132,7 +132,6 @@ impl World {
             self.coverage.time_slices += counts.get(Count::TimeSlices);
             self.coverage.loans += counts.get(Count::Loans);
             self.coverage.crossing_loans += counts.get(Count::CrossingLoans);
-            self.coverage.turns += counts.get(Count::Turns);
             self.coverage.line_recalls += counts.get(Count::LineRecalls);
             self.coverage.line_write_backs += counts.get(Count::LineWriteBacks);
             self.coverage.scout_trips += counts.get(Count::ScoutTrips);

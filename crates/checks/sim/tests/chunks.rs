@@ -54,12 +54,10 @@ fn chunks_are_atomic_with_no_heuristics() {
 }
 
 #[test]
-fn chunks_are_atomic_while_vcpus_move_or_take_turns() {
-    let (mut shuffled, mut in_turns) = (without(""), without("gathering"));
-    (shuffled.shuffles, in_turns.forces_turns) = (true, true);
-    for switches in [shuffled, in_turns] {
-        race(0..30, Faults::All, Cores::Unequal, Frames::Plenty, switches);
-    }
+fn chunks_are_atomic_while_vcpus_move() {
+    let mut shuffled = without("");
+    shuffled.shuffles = true;
+    race(0..30, Faults::All, Cores::Unequal, Frames::Plenty, shuffled);
 }
 
 /// Most pages are then near, and the same pages are used by owned lines while the vCPUs are gathered.

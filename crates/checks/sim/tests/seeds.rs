@@ -297,20 +297,6 @@ fn all_of_that_holds_where_scouts_find_the_lines() {
 }
 
 #[test]
-fn all_of_that_holds_while_the_nodes_take_turns() {
-    let (mut coverage, mut switches) = (Coverage::default(), "gathering".parse::<Switches>().unwrap());
-    switches.forces_turns = true;
-    for (work, cores) in [(Work::Mixed, Cores::Many), (Work::ContendedSweeping, Cores::One)] {
-        for (seed, faults) in (0..30).flat_map(|seed| [(seed, Faults::Network), (seed, Faults::All)]) {
-            let report = run_with(seed, Setup { faults, work, cores, frames: Frames::Plenty }, switches);
-            assert!(report.violation.is_none(), "{work:?}, {faults:?}\n{report}");
-            coverage += report.coverage;
-        }
-    }
-    assert!(coverage.turns > 2000 && coverage.views > 40, "{coverage:?}");
-}
-
-#[test]
 fn safety_rests_on_no_heuristic() {
     let mut coverage = Coverage::default();
     for (work, cores, frames) in

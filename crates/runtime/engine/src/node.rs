@@ -179,8 +179,13 @@ impl LocalNode {
     }
 
     pub fn host_of(&self, vcpu: VcpuId) -> NodeId {
+        self.lender.unwrap_or_else(|| self.site_of(vcpu))
+    }
+
+    /// Where steering has a vCPU's programs.
+    pub fn site_of(&self, vcpu: VcpuId) -> NodeId {
         let grouped = || Some(self.grouped_hosts.as_ref()?[vcpu.index()]);
-        self.kernel_node().or_else(grouped).unwrap_or_else(|| self.view.host_of(vcpu))
+        self.placement.or_else(grouped).unwrap_or_else(|| self.view.host_of(vcpu))
     }
 
     pub fn node_of(&self, part: Part) -> NodeId {

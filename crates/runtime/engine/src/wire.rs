@@ -11,7 +11,7 @@ use spanvm_board::sbi::{Fence, HartSet};
 use spanvm_chunks::Ticket;
 use spanvm_cpu::{Delegation, Progress};
 use spanvm_memory::{Compressed, Compressor, Frame, PageBytes, Pool};
-use spanvm_policy::{Hint, Report, TurnHint};
+use spanvm_policy::{Hint, Report};
 use spanvm_units::{Access, Epoch, GuestTime, Lane, NodeId, PAGE_BYTES, PageNumber, VcpuId, ViewId};
 use spanvm_vcpu::{Part, VcpuMessage};
 
@@ -97,7 +97,6 @@ pub(crate) enum Message<'a> {
     LinesForHolder(VcpuId, #[serde(with = "serde_bytes")] &'a [u8]),
     /// About a trip of a scout.
     Scout(Trip, ScoutMessage),
-    Turn(TurnHint),
     /// From a vCPU's chunks.
     ForFarHome(VcpuId, Ticket, Ask),
     FromFarHome(VcpuId, Ticket, Answer),
@@ -192,7 +191,7 @@ impl Message<'_> {
             Self::Coherence(..) | Self::Lease(..) | Self::Delegation(..) => Lane::Pages,
             Self::Checkpoint(..) | Self::Arrival(..) | Self::Restore(..) => Lane::Bulk,
             Self::Hint(Hint::WorkingSet(_)) => Lane::Bulk,
-            Self::Hint(_) | Self::Turn(_) => Lane::Urgent,
+            Self::Hint(_) => Lane::Urgent,
             Self::LinesForHome(..) | Self::LinesForHolder(..) => Lane::Pages,
             Self::ForFarHome(..) | Self::FromFarHome(..) => Lane::Pages,
             Self::CreditWanted | Self::Credit(_) | Self::Scout(..) => Lane::Pages,

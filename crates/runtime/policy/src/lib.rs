@@ -36,7 +36,6 @@ mod stride_prefetch;
 mod switches;
 mod time_slicing;
 mod timesheet;
-mod turns;
 pub mod workers;
 mod working_set;
 mod write_predictor;
@@ -61,7 +60,6 @@ pub use slices::{Cpu, Ending, PinHold, SliceAdvice, TimerHold};
 pub use steering::{Lesson, Offer, Placement, Steering, Tally, WINDOW_TICKS};
 pub use stride_prefetch::Streams;
 pub use switches::{Heuristic, Switches, UnknownHeuristic};
-pub use turns::{Bustle, TurnAdvice, TurnHint, Turns};
 pub use working_set::{Hint, RecentWrites, WORKING_SET_PAGES_PER_SHARD, WorkingSet, WorkingSetAdvice};
 pub use write_share::WriteShare;
 

@@ -20,11 +20,10 @@ use crate::seniority::{FEW_VCPUS, Polling};
 use crate::slices::SPINNERS_SLICE_INSTRUCTIONS;
 use crate::time_slicing::{HotPages, WriteStreak};
 use crate::timesheet::{Between, Timesheet};
-use crate::turns::Taker;
 use crate::write_predictor::{RecentLoads, WritePredictor};
 use crate::{
     Account, Cpu, Ending, Grain, Grains, Guess, Heuristic, Lending, LineUse, Offer, Outings, PinHold, Placer,
-    Quantum, RecoveryGrace, SliceAdvice, Streams, Switches, Tally, TimerHold, Turns, WorkingSet, WriteShare,
+    Quantum, RecoveryGrace, SliceAdvice, Streams, Switches, Tally, TimerHold, WorkingSet, WriteShare,
 };
 
 /// An instruction may need two lines, and only one is kept for it. So one that has missed so often asks for pages.
@@ -48,8 +47,6 @@ pub struct Policy {
     pub grace: RecoveryGrace,
     /// Which pages should be served by the line.
     pub grains: Grains,
-    /// When this node's vCPUs should run, if not all the time.
-    pub turns: Turns,
     write_predictor: WritePredictor,
     delegation: Scores,
     hot_pages: HotPages,
@@ -83,7 +80,6 @@ pub struct History {
     /// Its kernel's, and its programs'.
     shares: [WriteShare; 2],
     timesheet: Timesheet,
-    taker: Taker,
     was_spinning: bool,
     /// Whether its kernel resumes before programs, where it runs now.
     is_kernel_first: bool,
@@ -189,12 +185,6 @@ impl Policy {
         if tally.is_busy_with_lines || self.placer.calls_for_chunks() {
             self.grains.on_call_for_chunks();
         }
-        if self.switches.forces_turns && tally.offer.is_none() {
-            return self.turns.force();
-        }
-        // A boot passes its work from one vCPU to another, each of which would wait for its turn.
-        let is_kernel_spread = tally.offer.is_none() && self.placer.next_lender().is_none();
-        self.turns.allow(is_kernel_spread && tally.has_booted && self.uses(Heuristic::Turns));
     }
 
     /// Whether any vCPU is known to have run a program.
@@ -255,12 +245,10 @@ impl Policy {
             && self.uses(Heuristic::Backoff)
             && Backoff::applies(cpu.id, now);
         let before_rest = backs_off.then(|| history.backoff.begin_slice(cpu, now)).flatten();
-        let out_of_turn = self.turns.begin_slice(&mut history.taker, cpu, now);
         SliceAdvice {
-            limit: usual.into_iter().chain(before_rest).chain(out_of_turn).min(),
+            limit: usual.into_iter().chain(before_rest).min(),
             // Looking runs a few more instructions, which may take it from where it may rest.
             looks_for_spin: self.uses(Heuristic::SpinDetection)
-                && out_of_turn != Some(1)
                 && history.backs_off_until(cpu).is_none_or(|until| until <= now),
             leaves_lock: cpu.is_user && (usual.is_some() || history.quantum.is_ending()),
             thins_ticks: backs_off,
@@ -288,11 +276,6 @@ impl Policy {
         self.on_slice_end(history, now, 0, Ending::Other);
     }
 
-    /// Until when a vCPU should rest for the sake of the [turns](Turns).
-    pub fn rests_for_turn(&self, history: &History, cpu: Cpu, is_idle: bool) -> Option<GuestTime> {
-        self.turns.rests_until(&history.taker, cpu, is_idle)
-    }
-
     /// How many instructions a wait for a line is worth, if a vCPU may run ahead to avoid some.
     pub fn miss_instructions(&self, is_core_wanted: bool) -> Option<u64> {
         let instructions = if is_core_wanted { BUSY_MISS_INSTRUCTIONS } else { IDLE_MISS_INSTRUCTIONS };
@@ -310,7 +293,6 @@ impl Policy {
         };
         history.was_spinning = ending == Ending::Spinning;
         history.backoff.has_spun = history.was_spinning;
-        self.turns.end_slice(&mut history.taker, history.was_spinning, now);
         history.timesheet.end_slice(now, (!history.was_spinning).then_some(instructions), between);
         if let Some(sheet) = history.timesheet.poll_full() {
             self.placer.on_timesheet(sheet);
@@ -370,13 +352,11 @@ impl Policy {
         if miss.line.is_some() && (self.grains.is_split(page) || self.may_split(page, cpu, situation)) {
             self.grains.splits.handle_miss(page, situation.now, situation.vcpus, history.was_spinning);
         }
-        self.turns.handle_miss(&mut history.taker, miss, is_remote, situation.now);
         // Only pages are pinned, and served in turn. And on a slow link a line takes as long as its page.
         let may_rent = history.misses_at.1 <= MOST_LINE_MISSES
             && (!history.is_boosted(cpu) || self.grains.is_split(page))
             && !(situation.is_gathered && self.grains.is_split(page))
             && !history.timesheet.is_stalled()
-            && !self.turns.are_taken()
             && !self.working_set.is_link_slow();
         if self.grains.are_far() {
             if miss.line.is_some() && self.is_far(page) {
@@ -392,10 +372,6 @@ impl Policy {
             Some(pc) => self.write_predictor.handle_load_miss(&mut history.recent_loads, page, pc),
             None => miss.access,
         };
-        // No rival is running, so the page will stay.
-        if self.turns.are_taken() {
-            return Advice::FetchPage(access);
-        }
         let is_starving = miss.is_load
             && self.heeds_seniority(situation.vcpus, situation.is_gathered)
             && self.is_contested(page)
@@ -428,7 +404,7 @@ impl Policy {
 
     /// Whether a program that misses a page should use it in a chunk.
     pub fn is_far(&self, page: PageNumber) -> bool {
-        self.grains.of(page) == Grain::Line && !self.turns.are_taken() && !self.working_set.is_link_slow()
+        self.grains.of(page) == Grain::Line && !self.working_set.is_link_slow()
     }
 
     /// Whether [seniority](crate::seniority) counts, on a node that runs so many vCPUs.
@@ -615,7 +591,6 @@ impl History {
         if has_waited {
             self.timesheet.handle_spinning_elsewhere();
             self.backoff.has_spun = true;
-            self.taker.lag.handle_spinning_elsewhere();
         }
         self.was_delegated_in_vain = instructions == 0;
     }

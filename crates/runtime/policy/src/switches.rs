@@ -39,7 +39,6 @@ heuristics! {
     SpinDetection "spin-detection" "A vCPU that spins without saying so gets short slices",
     TimerHold "timer-hold" "Ticks come less often while the kernel's pages are fought over",
     Backoff "backoff" "In a long boot, a vCPU that has kept a tick waiting while it queued for a lock rests, and only the first ticks often",
-    Turns "turns" "Where slow misses have stalled a vCPU and the vCPUs cannot be gathered, one node runs at a time",
     Gathering "gathering" "All vCPUs move to one node when that is faster",
     Grouping "grouping" "The vCPUs of a program whose threads fight move to one node, apart from the rest",
     Credit "credit" "A gathered node writes its copies again after a cut with no round trip",
@@ -79,8 +78,6 @@ pub struct Switches {
     pub lending: Lending,
     /// Whether the vCPUs keep moving to any nodes, as groups might have them. This is for tests.
     pub shuffles: bool,
-    /// Whether nodes that cannot gather take turns with no stall. This is for the simulator.
-    pub forces_turns: bool,
 }
 
 /// A name that is not in [`Heuristic::ALL`].
@@ -94,13 +91,8 @@ fn names() -> String {
 
 impl Switches {
     /// No heuristic at all.
-    pub const ALL_OFF: Self = Self {
-        off: u64::MAX,
-        lines: LineUse::Never,
-        lending: Lending::Never,
-        shuffles: false,
-        forces_turns: false,
-    };
+    pub const ALL_OFF: Self =
+        Self { off: u64::MAX, lines: LineUse::Never, lending: Lending::Never, shuffles: false };
 
     /// All but those that `SPANVM_WITHOUT` names.
     pub fn from_environment() -> Result<Self, UnknownHeuristic> {

@@ -142,7 +142,6 @@ impl Dispatcher {
         let offer = Offer::of(cx.me, cx.host.cores(), view.shape.vcpus.into()).filter(|_| may_gather);
         policy.on_view(time, offer, is_failover.then_some(now));
         policy.placer.learn_hosts(&view);
-        policy.turns.enter_view(cx.me, &view.hosts);
         let (frames, ram_pages) = (cx.pool.budget_pages(), view.shape.ram_pages as usize);
         let was_renting = policy.grains.renting.is_on();
         policy.grains = Grains::new(cx.switches.lines, ram_pages, frames, room.working_pages as usize);
@@ -217,9 +216,6 @@ impl Dispatcher {
     pub(super) fn start(&mut self) {
         std::mem::take(&mut self.restoring.undelivered).into_iter().for_each(|message| self.send(message));
         let pages = std::mem::take(&mut self.restoring.busiest_copies);
-        for (newcomer, hint) in self.node.policy.turns.welcomes(&pages, self.node.now()) {
-            self.node.send(newcomer, Message::Turn(hint));
-        }
         self.memory(|memory| pages.into_iter().for_each(|page| memory.refetch(page)));
         self.vcpus.start(&self.node);
         self.with_board(|_, _| ());

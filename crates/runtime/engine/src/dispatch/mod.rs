@@ -8,7 +8,6 @@
 //! | [`chunk`], [`chunk_run`], [`chunk_audit`] | Programs that use far pages. |
 //! | [`lending`] | Harts that run their programs away from the kernel's node. |
 //! | [`scouts`] | Remote runahead. |
-//! | [`turns`] | Nodes that run one at a time. |
 //! | [`lifecycle`] | Cuts and views, which concern every owner at once. |
 //! | [`inbox`] | Messages that belong to another view or epoch. |
 //! | [`share`] | What every owner keeps from view to view, into a snapshot and out of one. |
@@ -25,7 +24,6 @@ mod prefetch;
 mod scouts;
 mod share;
 mod slice;
-mod turns;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -151,7 +149,6 @@ impl Dispatcher {
             Message::Arrival(vcpu, saved) => self.handle_arrival(vcpu, postcard::from_bytes(saved)?),
             Message::Checkpoint(part, offset, piece) => self.checkpoints.keep_piece(part, offset, piece),
             Message::Hint(hint) => prefetch::handle_hint(self, from, hint),
-            Message::Turn(hint) => turns::handle_hint(self, hint),
             // A move ends every trip.
             Message::Scout(..) if crossing == Crossing::Move => Ok(()),
             Message::Scout(trip, message) => scouts::handle_message(self, from, trip, message),
@@ -221,7 +218,6 @@ impl Dispatcher {
         node.policy.grains.on_time(now, node.is_gathered());
         prefetch::keep_working_set(self, now);
         scouts::handle_time(self, now);
-        turns::handle_time(self);
         next.into_iter().chain(due_at).for_each(|time| node.cx.alarm.ring_by(time));
         due_at.is_some_and(|due| due <= now)
     }
@@ -266,7 +262,7 @@ impl Dispatcher {
     /// Fills in what only the owners know.
     pub fn read_dials(&self, readings: &mut Readings) {
         let node = &self.node;
-        readings.placement = (0..node.view.shape.vcpus).map(|vcpu| (node.host_of(VcpuId(vcpu)), 1)).collect();
+        readings.placement = (0..node.view.shape.vcpus).map(|vcpu| (node.site_of(VcpuId(vcpu)), 1)).collect();
         let age = || node.host_time().saturating_sub(self.checkpoints.committed_at());
         readings.checkpoint_age = node.is_protected().then(age);
         if !node.view.inheritances.is_empty() || node.view.stripes.iter().any(|stripe| !stripe.seeded) {

@@ -9,7 +9,7 @@ use spanvm_profile::Count;
 use spanvm_units::{Access, GuestTime, LineNumber, PageNumber, Words};
 
 use super::chunk::{Chunks, Pause};
-use super::{Dispatcher, Worked, Worker, lending, prefetch, turns};
+use super::{Dispatcher, Worked, Worker, lending, prefetch};
 use crate::backend::{Backend, Depth, GuestMemory, Lead, Run, Stop};
 use crate::memory::{LeaseUse, Requester, TemporaryFrames, WantedLines};
 use crate::probe::Clues;
@@ -52,9 +52,6 @@ impl Slice<'_> {
         let (guest, slot, before) = (self.guest, self.slot, self.state.cpu());
         if self.state.rank() == Rank::Ordinary {
             self.state.history.quantum = guest.node.scheduler.new_quantum(&self.worker.runner);
-        }
-        if guest.node.policy.turns.are_taken() {
-            turns::request_pages(guest);
         }
         let uses_chunks = self.state.chunker.is_some() && guest.node.policy.grains.are_far();
         guest.node.scheduler.mind(&mut self.worker.runner, uses_chunks.then_some(slot));
@@ -318,9 +315,6 @@ impl GuestMemory for SliceMemory<'_> {
         let (guest, node) = (self.guest, &self.guest.node);
         if !node.is_ram(page) {
             return Lookup::NotRam;
-        }
-        if node.policy.turns.are_taken() {
-            node.policy.turns.on_use((page, access), node.now());
         }
         if node.policy.on_tlb_fill(self.history, page, access, node.runs_alone()) {
             prefetch::follow_stride(guest, self.history);

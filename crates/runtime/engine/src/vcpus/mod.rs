@@ -13,7 +13,6 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
-use spanvm_policy::Bustle;
 use spanvm_profile::Doing;
 use spanvm_sync::{Mutex, MutexGuard};
 use spanvm_units::{GuestTime, PageNumber, VcpuId};
@@ -95,25 +94,11 @@ impl Vcpus {
         Ok(())
     }
 
-    /// Gives a task to each vCPU that can run, at the start of a view or of a turn.
+    /// Gives a task to each vCPU that can run, at the start of a view.
     pub fn start(&self, node: &LocalNode) {
         for (number, slot) in self.slots.iter().enumerate() {
             slot.schedule_if_runnable(&mut SlotDriver::new(node, number, None));
         }
-    }
-
-    /// What the busiest vCPU is doing.
-    pub fn bustle(&self) -> Bustle {
-        let of_waiting = |state: &VcpuState| match state.wait() {
-            Wait::Interrupt | Wait::Hart => Bustle::Still,
-            _ if state.cpu().is_user => Bustle::Calm,
-            _ => Bustle::Busy,
-        };
-        self.slots
-            .iter()
-            .map(|slot| slot.look_if_waiting(of_waiting).unwrap_or(Bustle::Busy))
-            .max()
-            .unwrap_or_default()
     }
 
     /// Gives a task to each vCPU that has rested until the cut which has just been made.

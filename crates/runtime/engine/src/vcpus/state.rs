@@ -317,8 +317,7 @@ impl VcpuState {
         let cpu =
             (self.parked.is_none() && self.pins.is_empty() && !self.is_in_chunk() && !self.keeps_holds())
                 .then(|| self.cpu())?;
-        let for_turn = node.policy.rests_for_turn(&self.history, cpu, self.vcpu.is_idle());
-        for_turn.or(self.history.rests_until(node.epoch, cpu)).or(self.history.backs_off_until(cpu))
+        self.history.rests_until(node.epoch, cpu).or(self.history.backs_off_until(cpu))
     }
 
     pub fn rank(&self) -> Rank {
