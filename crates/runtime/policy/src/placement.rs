@@ -8,7 +8,7 @@ use spanvm_sync::Mutex;
 use spanvm_units::{GuestTime, NodeId, View};
 
 use crate::lending::KernelStalls;
-use crate::{Activity, Grouping, Hosts, Lending, Offer, Placement, Steering, Switches, Tally, WINDOW_TICKS};
+use crate::{Activity, Grouping, Hosts, Offer, Placement, Steering, Switches, Tally, WINDOW_TICKS};
 
 /// With more, even a trial of gathering takes seconds to give each vCPU a few slices.
 const MOST_GATHERED_PER_CORE: usize = 128;

@@ -4,7 +4,7 @@
 
 use spanvm_units::{GuestTime, VcpuId};
 
-use crate::{Activity, Space, Tally};
+use crate::{Activity, HEADWAY_INSTRUCTIONS, Space, Tally};
 
 /// A sheet is handed in when it covers this long.
 const SHEET_TICKS: u64 = GuestTime::TICKS_PER_SECOND / 1000;
@@ -12,6 +12,8 @@ const SHEET_TICKS: u64 = GuestTime::TICKS_PER_SECOND / 1000;
 const SLOWEST_INSTRUCTION_TICKS: u64 = GuestTime::TICKS_PER_SECOND / 250_000;
 /// One that has fallen so far behind is *stalled*.
 pub(crate) const LONGEST_STALL_TICKS: u64 = GuestTime::TICKS_PER_SECOND / 5;
+/// A kernel that spins for longer is in a queue that hardly moves, and that counts as a fight.
+const LONGEST_SPIN_TICKS: u64 = GuestTime::TICKS_PER_SECOND / 20;
 /// A longer wait is likely to be for a commit.
 const LONGEST_KERNEL_FIGHT_TICKS: u64 = GuestTime::TICKS_PER_SECOND / 100;
 
@@ -41,7 +43,9 @@ pub(crate) struct Timesheet {
     stall: u64,
     /// The same, for contested pages alone.
     fight: u64,
-    /// Whether the next slice begins in the kernel.
+    /// For how long its kernel has been spinning.
+    spin: u64,
+    /// Whether the latest slice began in the kernel.
     pub is_in_kernel: bool,
 }
 
@@ -57,7 +61,9 @@ impl Timesheet {
         let fought = if self.wait == Between::ContestedPage { waited } else { 0 };
         self.tally.fighting += fought;
         self.fight += fought;
-        if std::mem::take(&mut self.is_in_kernel) && fought > 0 {
+        if self.spin > 0 {
+            self.note_spin(waited);
+        } else if self.is_in_kernel && fought > 0 {
             self.tally.kernel_fights += 1;
             self.tally.kernel_fighting += fought.min(LONGEST_KERNEL_FIGHT_TICKS);
         }
@@ -75,6 +81,11 @@ impl Timesheet {
         if let Some(instructions) = instructions {
             self.tally.merge(Tally { instructions, running: ran, active: ran, ..Tally::default() });
             self.make_up(instructions * SLOWEST_INSTRUCTION_TICKS);
+        }
+        match instructions {
+            None if self.is_in_kernel => self.note_spin(ran.max(1)),
+            Some(..HEADWAY_INSTRUCTIONS) if wait != Between::Other => {}
+            _ => self.spin = 0,
         }
         self.wait = wait;
     }
@@ -112,6 +123,12 @@ impl Timesheet {
             [running, active, fighting].map(|ticks| ticks.try_into().unwrap_or(u32::MAX));
         self.activity.add(&Activity { running, active, fighting, ..self.activity });
         std::mem::take(&mut self.tally)
+    }
+
+    fn note_spin(&mut self, ticks: u64) {
+        self.spin += ticks;
+        self.tally.kernel_fighting +=
+            if self.spin > LONGEST_SPIN_TICKS { ticks.min(LONGEST_KERNEL_FIGHT_TICKS) } else { 0 };
     }
 
     fn make_up(&mut self, ticks: u64) {

@@ -36,10 +36,11 @@ impl KernelStalls {
         // The lag grows while the excess is more than one vCPU's time, but no faster than time passes.
         let excess = tally.kernel_fighting.saturating_sub(tally.kernel_fights.saturating_mul(ALLOWANCE));
         let grown = self.lag.saturating_add(excess.min(tally.elapsed.saturating_mul(2)));
-        self.lag = if was_spread && tally.has_booted { grown.saturating_sub(tally.elapsed) } else { 0 };
+        let is_for_programs = tally.has_booted || tally.expects_programs;
+        self.lag = if was_spread && is_for_programs { grown.saturating_sub(tally.elapsed) } else { 0 };
         let longest_fight = tally.longest_fight.max(self.lag);
         let stalls = match was_spread {
-            true => (tally.has_booted || tally.expects_programs) && longest_fight >= LONGEST_STALL_TICKS,
+            true => is_for_programs && longest_fight >= LONGEST_STALL_TICKS,
             false => tally.has_kernel_stalled && (tally.is_link_slow || tally.is_host_loaded),
         };
         if stalls {
