@@ -215,7 +215,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 
 | | | |
 |---|---|---|
-| [crowded-kernel-stands-still](crowded-kernel-stands-still.md) | Among many busy vCPUs for each core, threads that start processes stand still | **open** |
+| [crowded-kernel-stands-still](crowded-kernel-stands-still.md) | Among many busy vCPUs for each core, threads that start processes stand still | mended |
 | [devices-move-to-a-hung-disk](devices-move-to-a-hung-disk.md) | Writes stood still for 13 s when the devices moved to a hung disk | mended |
 | [disk-fills-after-a-failover](disk-fills-after-a-failover.md) | Writes wait for a new replica, if one is lost and another's disk then fills | **open** |
 | [disk-fills-behind-held-output](disk-fills-behind-held-output.md) | A write waits for held output, and then for the devices' full disk | mended |
@@ -228,7 +228,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [hung-disk-with-spilled-pages](hung-disk-with-spilled-pages.md) | A loss beside a disk that hangs under spilled pages freezes the guest | mended |
 | [kernel-waits-behind-programs](kernel-waits-behind-programs.md) | A gathered guest that thrashed took seconds to answer, and over five around a loss | mended |
 | [lock-starves-among-hundreds](lock-starves-among-hundreds.md) | Among hundreds of vCPUs, some wait for a test-and-set lock for over five seconds | **open** |
-| [lockups-at-boot-on-slow-links](lockups-at-boot-on-slow-links.md) | A Linux that may not be gathered reports lockups while it boots on slow links | **open** |
+| [lockups-at-boot-on-slow-links](lockups-at-boot-on-slow-links.md) | A Linux that may not be gathered reports lockups while it boots on slow links | mended |
 | [lockups-at-boot](lockups-at-boot.md) | A large guest reported a lockup on every CPU while it booted | mended |
 | [long-lived-nodes-fail-over-late](long-lived-nodes-fail-over-late.md) | After thirty joins, four nodes failed over as slowly as a large cluster | mended |
 | [loss-beside-a-hung-disk](loss-beside-a-hung-disk.md) | Writes stood still for 25 s after a loss beside a hung disk | mended |
@@ -238,11 +238,11 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [slow-thaw](slow-thaw.md) | A guest stayed frozen for too long after the mending | mended |
 | [spill-onto-a-hung-disk](spill-onto-a-hung-disk.md) | A loss beside a hung disk freezes a guest that must spill | mended |
 | [spread-on-a-busy-host](spread-on-a-busy-host.md) | With over 48 vCPUs for each core, on a busy host, Linux stands still for over 5 s | **open** |
-| [spread-on-slow-links](spread-on-slow-links.md) | A Linux that may not be gathered stands still on slow links | **open** |
+| [spread-on-slow-links](spread-on-slow-links.md) | A Linux that may not be gathered stands still on slow links | mended |
 | [stall-behind-held-output](stall-behind-held-output.md) | A spread guest's wait can span two failovers | **open** |
 | [stall-on-loaded-host](stall-on-loaded-host.md) | On a host with five busy loops for each core, a stream stands still for over 5 s | **open** |
 | [stall-on-slow-links](stall-on-slow-links.md) | On slow links, a guest stood still for over 5 s around a loss or a rejoin | mended |
-| [stall-spread-on-slow-links](stall-spread-on-slow-links.md) | A spread Linux stands still on slow, narrow links | **open** |
+| [stall-spread-on-slow-links](stall-spread-on-slow-links.md) | A spread Linux stands still on slow, narrow links | mended |
 | [status-blind-to-a-hung-disk](status-blind-to-a-hung-disk.md) | `status` said to reconnect a node whose disk had hung | mended |
 | [streams-wait-out-backoff](streams-wait-out-backoff.md) | `exec` streams and forwarded connections stood still although the guest ran again | mended |
 | [writers-stall-the-guest](writers-stall-the-guest.md) | Threads that wrote much stopped everything else, with no fault at all | mended |

@@ -1,6 +1,6 @@
 # Among many busy vCPUs for each core, threads that start processes stand still
 
-**This bug is open.**
+**This bug is mended.** The kernel's own [lag](../lending.md#stalls) now gathers the vCPUs. The rest of this account is from before that.
 
 **How it showed.** In a separate review of [`kernel-first`](kernel-waits-behind-programs.md), with no fault. Every vCPU of a guest computes, on nodes of two cores, and half of them also have a thread that
 starts processes, unmaps pages or discards them. Such a thread then does no step for 6 to 11 s, and an `exec` can wait as long. The guest's output mostly goes on, and nothing is lost.
@@ -36,6 +36,6 @@ It is older than `kernel-first`: the script had 18.4 s on a build from before th
 None was kept. The first four do not mend it, and would gather other guests more often. Ticks are held for the sake of guests that cannot be gathered, and a guest that is always gathered has one node's cores.
 A fix needs a measure of how slowly a vCPU's kernel runs that its programs cannot make up for, and that must be timed against the main job.
 
-**Test.** `tests/defects/stalls/crowded-kernel-stands-still`, an expected failure.
+**Test.** `tests/defects/stalls/crowded-kernel-stands-still`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # A Linux that may not be gathered stands still on slow links
 
-**This bug is open**, though its stalls are several times shorter, and its script now passes more often than not.
+**This bug is mended.** After a stall, one node keeps the kernel and [lends the harts](../lending.md#stalls). The rest of this account is from before that.
 
 **How it showed.** With gathering switched off and round trips of 3 ms, a vCPU did no work for 8 to 40 s.
 
@@ -42,7 +42,7 @@ With five vCPUs and a table of 200 MiB, the same two losses on loopback still co
 **What is left.** The margin is small, so the script stays among the open ones. Work that passes from one vCPU to another waits half a round each time: a record that comes by TCP and is synced takes up to 3 s,
 and so can the last of five threads that sleep on one mutex. More than [five vCPUs](spread-on-a-busy-host.md) never take turns, and nor does a guest that boots.
 
-**Test.** `tests/defects/stalls/spread-on-slow-links`, which is an expected failure, and `policy/tests/turns.rs`. The simulator's guests seldom stall so, and
+**Test.** `tests/defects/stalls/spread-on-slow-links`, and `policy/tests/turns.rs`. The simulator's guests seldom stall so, and
 `all_of_that_holds_while_the_nodes_take_turns` forces turns on them, as `spanvm-sim --without gathering --turns` does.
 
 **Cost.** While turns last, the guest has one node's cores at a time, even for programs that share nothing. They last while the link is slow, and for up to 5 s more, or 5 s from a new view that comes within those.

@@ -1,6 +1,6 @@
 # A spread Linux stands still on slow, narrow links
 
-**This bug is open.**
+**This bug is mended.** After a stall, one node keeps the kernel and [lends the harts](../lending.md#stalls). The rest of this account is from before that.
 
 **How it showed.** With gathering switched off, on links of 3 ms and 65 MB/s, Linux stands still for up to 93 s, with or without a loss.
 
@@ -26,6 +26,6 @@ The vCPUs' own waits are short because their busy threads need only one turn for
 They are not always short. In [the ninth check](../ninth-check.md), through losses, three busy threads took 47 s to hear a line of input, and 25 s of that came after the fourth had heard it.
 In [its last run](../ninth-check.md#after-the-last-fix), the kernel of a guest with four vCPUs reported an RCU stall. That was not traced, and the test below was not seen to show it.
 
-**Test.** `tests/defects/stalls/stall-spread-on-slow-links`, which is an expected failure.
+**Test.** `tests/defects/stalls/stall-spread-on-slow-links`.
 
 **Cost.** That of [the turns](spread-on-slow-links.md).

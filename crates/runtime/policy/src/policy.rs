@@ -354,8 +354,7 @@ impl Policy {
         }
         // Only pages are pinned, and served in turn. And on a slow link a line takes as long as its page.
         let may_rent = history.misses_at.1 <= MOST_LINE_MISSES
-            && (!history.is_boosted(cpu) || self.grains.is_split(page))
-            && !(situation.is_gathered && self.grains.is_split(page))
+            && if self.grains.is_split(page) { !situation.is_gathered } else { !history.is_boosted(cpu) }
             && !history.timesheet.is_stalled()
             && !self.working_set.is_link_slow();
         if self.grains.are_far() {
