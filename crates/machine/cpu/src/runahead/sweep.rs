@@ -30,12 +30,13 @@ const MOST_DOUBTS: u8 = 16;
 const DOUBTS_PER_USE: u8 = 4;
 const LONGEST_CHAIN: u8 = 16;
 const RECENT_PAGES: usize = 4;
-/// A search costs a tenth of a miss, so only a few misses in a row are searched, and then many are not.
+/// A search costs a tenth of a miss, so only a few misses in a row are searched, and then many are not,
+/// unless it looks promising.
 const MISSES_IN_SEARCH: u32 = 16;
-const MISSES_PER_SEARCH: u32 = 256;
+const MISSES_PER_SEARCH: u32 = 128;
 const HEADS_TO_START: u32 = 3;
 /// Passes may have found all that lies between two of those.
-const LONGEST_STEP_BYTES: u64 = 2 * PAGE;
+const LONGEST_STEP_BYTES: u64 = 8 * PAGE;
 /// So many heads in a row may be skipped, or be here already.
 const LONGEST_GAP: usize = 8;
 /// A sweep ends after so many misses during which the hart has used no item.
@@ -136,6 +137,7 @@ impl Sweep {
             return Swept::default();
         }
         let Some(address) = tlb.address_in(hart, line.page()) else { return Swept::default() };
+        self.misses *= u32::from(self.walk.is_none());
         let (mut spent, mut is_item) = (Vec::new(), false);
         let wanted = speculate(hart, tlb, bus, |mmu| is_item = self.step(mmu, address, &mut spent));
         let suffices = is_item
@@ -198,6 +200,7 @@ impl Sweep {
         } else if head != self.last_head {
             let is_in_order = head.wrapping_sub(self.last_head) < LONGEST_STEP_BYTES;
             self.heads_in_order = if is_in_order { self.heads_in_order + 1 } else { 1 };
+            self.misses *= u32::from(!is_in_order);
         }
         self.last_head = head;
         self.handle_new_page(page);
