@@ -62,6 +62,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [runahead-plans](runahead-plans.md) | Learning, for each place in a program, how far to run ahead and what to guess. |
 | [spread-lines](spread-lines.md) | Lines with the vCPUs on all nodes. |
 | [deep-runahead](deep-runahead.md) | Hits on single lines, and finding a thousand misses at once. |
+| [lone-threads](lone-threads.md) | Where a lone thread spends its time, and fetching what an array of pointers leads to. |
 | [remote-runahead](remote-runahead.md) | Finding a gathered thread's lines on the other nodes' cores. |
 | [chunks](chunks.md) | Shared tables on every node's cores, by chunks that commit by value. |
 | [split-lines](split-lines.md) | A writer for each word of a line that is shared falsely. |

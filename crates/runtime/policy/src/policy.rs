@@ -1,8 +1,8 @@
 //! The seam between the engine and its heuristics. Methods that begin with `on_` observe an event, and some answer it
 //! with advice. The others only advise.
 
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use spanvm_sync::Mutex;
@@ -28,6 +28,7 @@ use crate::{
 
 /// An instruction may need two lines, and only one is kept for it. So one that has missed so often asks for pages.
 const MOST_LINE_MISSES: u8 = 3;
+const MOST_SWEEPERS: u64 = 2;
 /// What a wait for a line costs, in instructions: only its messages if other vCPUs have work for the core, or else all of its time.
 const BUSY_MISS_INSTRUCTIONS: u64 = 40_000;
 const IDLE_MISS_INSTRUCTIONS: u64 = 120_000;
@@ -56,6 +57,8 @@ pub struct Policy {
     urgent: RecentPages<251>,
     requested: RecentRequests,
     runahead: Accounts,
+    /// Those of all programs.
+    line_misses: AtomicU64,
     /// Whether the [dirty limit](crate::dirty_limit) is in force.
     limits_dirtying: AtomicBool,
     /// Whether any vCPU is known to have run a program.
@@ -85,6 +88,8 @@ pub struct History {
     is_kernel_first: bool,
     /// Counts its hits on lines that have been reported.
     pub line_hits: u8,
+    /// The node's count of missed lines at its own last, and how many others have lately come between two of its own.
+    line_misses_between: (u64, f32),
     /// The count of retired instructions at its last miss, and how often it has missed there.
     misses_at: (u64, u8),
     /// The same count when it last missed a page that had been lost.
@@ -399,6 +404,16 @@ impl Policy {
         } else if access == Access::Read {
             self.grains.on_miss(line);
         }
+    }
+
+    /// A program has missed a line. Says whether it may sweep: whether few others miss lines too. Many would keep recalling
+    /// the items that each other's sweeps hold.
+    pub fn on_line_miss(&self, history: &mut History) -> bool {
+        let (last, mean) = history.line_misses_between;
+        let count = self.line_misses.fetch_add(1, Relaxed) + 1;
+        let between = count.wrapping_sub(last + 1).min(4 * MOST_SWEEPERS);
+        history.line_misses_between = (count, mean + (between as f32 - mean) / 8.0);
+        mean < MOST_SWEEPERS as f32 && self.uses(Heuristic::Sweep)
     }
 
     /// Whether a program that misses a page should use it in a chunk.

@@ -157,7 +157,7 @@ pub(crate) trait GuestMemory {
     fn handle_miss(&mut self, miss: Miss) -> Advice;
 
     /// Whether a program's miss of a line may fetch what an array of pointers leads to.
-    fn may_sweep(&self) -> bool;
+    fn may_sweep(&mut self) -> bool;
 
     /// That miss is served by its line.
     fn follow_scout(&mut self, hart: &Hart, line: LineNumber) -> Lead;

@@ -370,8 +370,8 @@ impl GuestMemory for SliceMemory<'_> {
         advice
     }
 
-    fn may_sweep(&self) -> bool {
-        self.guest.node.policy.uses(Heuristic::Sweep)
+    fn may_sweep(&mut self) -> bool {
+        self.guest.node.policy.on_line_miss(self.history)
     }
 
     fn follow_scout(&mut self, hart: &Hart, line: LineNumber) -> Lead {
