@@ -66,7 +66,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [remote-runahead](remote-runahead.md) | Finding a gathered thread's lines on the other nodes' cores. |
 | [chunks](chunks.md) | Shared tables on every node's cores, by chunks that commit by value. |
 | [split-lines](split-lines.md) | A writer for each word of a line that is shared falsely. |
-| [first-touch](first-touch.md) | What a blank page costs. |
+| [first-touch](first-touch.md) | What a blank page costs, and leases that let a node skip clearing it. |
 | [spin-locks](spin-locks.md) | Why `pthread_spin_lock` starved all but one thread. |
 | [hot-page](hot-page.md) | A page that 128 vCPUs fight for. |
 | [delegation](delegation.md) | Sending the vCPU to the page. |

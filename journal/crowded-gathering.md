@@ -16,7 +16,22 @@ Steering makes no trial in a repair, so the guest also ran at under a third of i
 | 128 vCPUs, now | 5.1, 5.6, 5.8, 6.9 | 10.6, 8.3, 10.4, 11.9 | 4.3, 4.1, 3.7, 3.3, 4.7 | 6.6, 5.7, 12.0, 9.6, 8.8 |
 | 256 vCPUs, with a bound of 256 | 8.3 | 14.5 | **5.5** | 10.1 |
 
-The last row is why the bound is 128. The pauses have grown, and mostly in the runs whose repair was quick. Output is held for a repair that may end in time, which would explain that, but we did not trace it.
+The last row is why the bound is 128.
 The later rows also have the cheaper [first touch](first-touch.md).
+
+**Where such a pause goes.** We traced 128 busy vCPUs through a loss, with one parity. After the silence there were two parts.
+
+1. For a second, a repair that output waited for had the nodes' only cores. One node served about 300 misses in 0.8 s, and ran 100,000 instructions.
+2. The guest then took up to 2.4 s to hear from every vCPU. Those that were warm kept the cores full, so a miss took 4 ms, and a cold vCPU has hundreds in a row.
+
+| Tried | Pause, s |
+|---|---|
+| Nothing, with a silence of 1.6 s | 5.0, 4.5 |
+| No hold on the output, and so a second of grace | 5.3, 5.2, 4.0, 4.2 |
+| A silence of 0.4 s | 2.5, 3.3 |
+| That, and slices of 16,000 instructions for three seconds | 5.5, 3.3 |
+| Two parities, so that no repair is waited for | 4.5, 4.1 |
+
+The shorter slices were not kept. In the last run a node was missed after 0.43 s, but the guest froze only at 1.5 s; we did not find why. It then took 2.4 s, as before. The first two rows had 16 GiB and their folders on a tmpfs, where reserving room takes a core for seconds, so they overstate the pause. The others had 6 GiB and a disk.
 
 **What is left.** In a gathered fill by 128 vCPUs on one core, two thirds of their time is spent in the queues of the kernel's ticket locks, since each handover waits for one particular spinner to get the core.
