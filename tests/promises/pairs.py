@@ -93,7 +93,7 @@ def halves(guest):
     strike(guest, "split in halves", "freeze", *half)
     guest.cluster.cut(half), guest.note("struck"), rest(guest, EVICT_AFTER_S + 2, EVICT_AFTER_S + 3)
     done = guest.ask("evict", *(guest.members[server.address][0] for server in half), seconds=40)
-    guest.fact("evict", done.returncode != 0 and guest.status["state"] == "frozen", f"evicting half of the nodes gave {done.returncode}: {done.said}")
+    guest.fact("evict", done.returncode == 125 and guest.status["state"] == "frozen", f"evicting half of the nodes gave {done.returncode}: {done.said}")
 
 
 def scenario(menu, *flags, **shape):

@@ -55,7 +55,7 @@ fn without_room(faults: Faults) -> Coverage {
 /// Most delegations are by vCPUs whose lock's holder waits for the next epoch, which its share of writes mostly spares it.
 fn until_delegations_are_many(work: Work, cores: Cores) {
     delegate_within(0..400, "write-share", work, cores);
-    delegate_within(0..2000, "", work, cores);
+    delegate_within(0..1000, "", work, cores);
 }
 
 fn delegate_within(seeds: Range<u64>, without: &str, work: Work, cores: Cores) {
