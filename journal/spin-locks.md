@@ -22,6 +22,13 @@ A spinner's miss now counts 32 times against the trial. Switching delegation off
 | And spinners end a split | 0.70, 0.68 | 7.3, 7.0 | 0.66, 0.66, **0.19** | 7.7, 10.2, 8.3 |
 
 With 32 contenders, spread, the first change alone took the fairness from 0 to 0.72. The benchmark's own size, 128 contenders on 24 cores, was not run, so its bar of 0.7 is not shown to hold.
+
+**A node that had no time slices** explains runs like the 0.19. With 48 contenders spread on three nodes, one node's threads had a quarter of their share, and that node had no slice at all. Hot pages share 61 places, and a page that
+had gone out of use could keep its place for good. Now the misses of a rival wear it out. A hot page is also no longer rented: its node's other work had turned renting on.
+
+**The bar is still not held.** Six spread runs of 3 s then gave 0.31 to 0.93, and two of 5 s that were free to gather gave 0.64 and 0.80. Some nodes still get fewer slices, probably while they have the page split.
+Keeping a hot page from being split too gave 0.84 to 0.94 in six runs, against 0.07 to 0.75 in three with no change. It was left out, because a page that is shared falsely is hot before it is split.
+
 A critical section of more than 48 instructions gains little, so [a lock among hundreds](bugs/lock-starves-among-hundreds.md) stays open.
 
-**Tests.** `tests/defects/stalls/spin-lock-starves-threads`, and `policy/tests/splitting.rs`.
+**Tests.** `tests/defects/stalls/spin-lock-starves-threads`, `policy/tests/splitting.rs` and `policy/tests/time_slicing.rs`.

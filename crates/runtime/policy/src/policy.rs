@@ -357,9 +357,10 @@ impl Policy {
         if miss.line.is_some() && (self.grains.is_split(page) || self.may_split(page, cpu, situation)) {
             self.grains.splits.handle_miss(page, situation.now, situation.vcpus, history.was_spinning);
         }
+        let is_better_whole = history.is_boosted(cpu) || !situation.is_gathered && self.hot_pages.has(page);
         // Only pages are pinned, and served in turn. And on a slow link a line takes as long as its page.
         let may_rent = history.misses_at.1 <= MOST_LINE_MISSES
-            && if self.grains.is_split(page) { !situation.is_gathered } else { !history.is_boosted(cpu) }
+            && if self.grains.is_split(page) { !situation.is_gathered } else { !is_better_whole }
             && !history.timesheet.is_stalled()
             && !self.working_set.is_link_slow();
         if self.grains.are_far() {

@@ -2,7 +2,7 @@
 //!
 //! No message is cheap enough for such a page, so it stays on each node for a while, and the vCPUs there that want it
 //! get a time slice each. A page is put on trial when one vCPU keeps missing it, and stays hot while the slices are
-//! of use.
+//! of use. A node that lacked them, or fetched the page by the line, would get a small part of its share.
 
 use spanvm_sync::{Mutex, MutexGuard};
 use spanvm_units::{Access, PageNumber};
@@ -53,6 +53,10 @@ impl HotPages {
 
         let mut trial = self.place(page);
         let failed_trials = if trial.page == Some(page) { trial.failed_trials } else { 0 };
+        // The page in the way may be out of use, and then has no slices that could end its trial.
+        if trial.page != Some(page) && streak.length >= ENOUGH_WRITE_STREAK {
+            trial.useless_slices_left = trial.useless_slices_left.saturating_sub(1);
+        }
         if trial.useless_slices_left == 0 && streak.length >= ENOUGH_WRITE_STREAK << failed_trials {
             trial.page = Some(page);
             trial.useless_slices_left = USELESS_ROUNDS * vcpus;
@@ -63,6 +67,11 @@ impl HotPages {
             streak.length = 0;
         }
         is_hot
+    }
+
+    pub fn has(&self, page: PageNumber) -> bool {
+        let trial = self.place(page);
+        trial.page == Some(page) && trial.useless_slices_left > 0
     }
 
     pub fn handle_time_slice(&self, page: PageNumber, was_useful: bool, vcpus: usize) {
