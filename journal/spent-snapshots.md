@@ -24,8 +24,8 @@ If one of those folders is lost the other tells, and if both are, too many share
 A suspension that failed or was interrupted counts as a snapshot too, since it may have left all shares but one.
 
 Every member also writes a note with the snapshot's view, so that a node without a share can tell. That needs room, and full disks are a likely cause of a failed suspension, so a note may fail.
-The word of a node that came later therefore counts only when fewer than two of the snapshot's members are left.
+The word of a node with no share therefore counts only when fewer than two of the snapshot's members are left.
 
 ## What remains
 
-If exactly two of the snapshot's members are left, and the disk of one hangs, output waits for that disk, which is [an open bug](bugs/snapshot-waits-for-a-hung-disk.md). If fewer are left, and no folder of a present member is shown to `resume`, only the client's record can tell.
+If exactly two of the snapshot's folders are left, and the disk of one hangs, output waits for that disk, which is [an open bug](bugs/snapshot-waits-for-a-hung-disk.md). If fewer are left, and no folder of a present member is shown to `resume`, only the client's record can tell.

@@ -48,7 +48,12 @@ pub enum SuspensionStep {
     /// The node with the devices has something for a client or a disk, and so needs the last snapshot spent.
     Spend,
     /// A member's folder has no current share of that snapshot, and never will.
-    Spent(NodeId),
+    Spent {
+        /// That member.
+        node: NodeId,
+        /// Whether its folder has one that is marked as spent.
+        had_share: bool,
+    },
 }
 
 /// The snapshot of the last held view, whether or not it was finished.
@@ -66,6 +71,8 @@ pub struct LastSnapshot {
     pub witnesses: BTreeSet<NodeId>,
     /// The members that may have a share.
     holders: BTreeSet<NodeId>,
+    /// The witnesses that had one. A node that was restarted on its folder is no holder, and yet among these.
+    pub(crate) with_share: BTreeSet<NodeId>,
 }
 
 impl LastSnapshot {
@@ -79,14 +86,17 @@ impl LastSnapshot {
             is_spent: false,
             witnesses: BTreeSet::new(),
             holders,
+            with_share: BTreeSet::new(),
         }
     }
 
-    /// A member that came later has only a note to show, which a full disk may refuse. So it counts only where too few
+    /// A member with no share has only a note to show, which a full disk may refuse. So it counts only where too few
     /// holders are left.
     pub(crate) fn review(&mut self, view: &View) {
         let holders_left = view.members.iter().filter(|member| self.holders.contains(&member.id)).count();
-        let counts = |node: &&NodeId| holders_left < WITNESSES || self.holders.contains(node);
+        let counts = |node: &&NodeId| {
+            holders_left < WITNESSES || self.holders.contains(node) || self.with_share.contains(node)
+        };
         self.is_spent |= self.witnesses.iter().filter(counts).count() >= WITNESSES;
     }
 }

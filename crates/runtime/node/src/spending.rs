@@ -7,7 +7,7 @@ use std::thread;
 use std::time::Duration;
 
 use spanvm_board::{Board, Mark};
-use spanvm_disk::{RunId, free_spent_share, note_spent, spend_share};
+use spanvm_disk::{RunId, ShareReport, free_spent_share, note_spent, spend_share};
 use spanvm_membership::{Status, Suspension, SuspensionStep};
 use spanvm_units::ViewId;
 
@@ -66,7 +66,10 @@ pub(crate) fn watch(node: &Node) {
         if spent.is_none() {
             thread::sleep(RETRY_INTERVAL);
         } else if !snapshot.is_spent && !snapshot.witnesses.contains(&node.me.id) {
-            guest.request_suspension(status.view, SuspensionStep::Spent(node.me.id));
+            let share = ShareReport::of(&node.folder.0, run).manifest;
+            let had_share =
+                share.is_some_and(|it| it.view.resume.as_ref().is_some_and(|it| it.epoch == snapshot.epoch));
+            guest.request_suspension(status.view, SuspensionStep::Spent { node: node.me.id, had_share });
         }
     }
 }

@@ -39,9 +39,10 @@ impl Ledger {
             }
             (_, Suspension::Saving(_)) => {}
             (SuspensionStep::Spend, _) => self.snapshots.last.iter_mut().for_each(|it| it.is_given_up = true),
-            (SuspensionStep::Spent(node), _) => {
+            (SuspensionStep::Spent { node, had_share }, _) => {
                 if let Some(snapshot) = self.snapshots.last.as_mut().filter(|it| it.is_given_up) {
                     snapshot.witnesses.insert(node);
+                    snapshot.with_share.extend(had_share.then_some(node));
                     snapshot.review(&self.view);
                 }
             }
