@@ -138,6 +138,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [full-disks](full-disks.md) | Why a job is halted, and not given an I/O error. |
 | [no-room-means-wait](no-room-means-wait.md) | Why a write waits for room, and who gets a folder's room. |
 | [newest-copy](newest-copy.md) | What proves that a copy of the disks is the newest. |
+| [witnesses](witnesses.md) | What exposes a restored or rolled-back state folder, and what nothing can. |
 | [console](console.md) | A client that is slow, gone or early. |
 | [forwarding](forwarding.md) | Connections that outlive any node. |
 

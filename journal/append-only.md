@@ -34,4 +34,4 @@ The loop that reads stdin is unchanged, so its difference is not explained, and 
 
 ## What is left
 
-A [copy of a state folder](bugs/restored-folder-repeats-output.md) shows that it is one, but [a rollback of its file system](bugs/rolled-back-folder-repeats-output.md) may not. A pipe has no tail to ask, so after a loss of power it is refused.
+A [copy of a state folder](bugs/restored-folder-repeats-output.md) shows that it is one, and [witnesses](witnesses.md) show a rollback of its file system. A pipe has no tail to ask, so after a loss of power it is refused.

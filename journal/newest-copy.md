@@ -20,4 +20,4 @@ While a guest writes, a thread notes it at each heartbeat, five times a second a
 The generation needs a stamp that never goes back. A guest that was resumed and suspended with no write between had its stamps reset to zero, so they are now merged.
 
 **Cost.** A lone replica after a loss of all power needs `--stale`, although it has every write. A guest that writes costs its client up to ten small syncs a second.
-[A backup of everything](bugs/backup-of-everything.md) still passes.
+A backup that includes the generation takes [witnesses](witnesses.md).

@@ -39,6 +39,11 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [completed-write-lost](completed-write-lost.md) | Completed disk writes were gone after a power cut | mended |
 | [backup-of-everything](backup-of-everything.md) | A backup of everything that is left of a run passes for the newest | **open** |
 | [damaged-spill-in-a-rebuild](damaged-spill-in-a-rebuild.md) | A spill file that is overwritten during a rebuild loses the guest | mended |
+| [backup-of-everything](backup-of-everything.md) | A backup of everything that is left of a run passed for the newest | mended |
+| [full-only-at-sync](full-only-at-sync.md) | A disk that was full only at the sync halted the guest | mended |
+| [removed-folders-lose-the-disk](removed-folders-lose-the-disk.md) | Removing the replicas' whole folders lost the disks | mended |
+| [shutdown-signals-the-job](shutdown-signals-the-job.md) | A client that was shut down with the rack ended the job | mended |
+| [damaged-spill-in-a-rebuild](damaged-spill-in-a-rebuild.md) | A spill file that is overwritten during a rebuild loses the guest | **open** |
 | [damaged-spill-then-one-loss](damaged-spill-then-one-loss.md) | Damage lay unread in a spill file, and the next loss ended the guest | mended |
 | [declined-replica-never-moves](declined-replica-never-moves.md) | Protection never returned after a node had no room for a replica | mended |
 | [disk-fills-before-its-claim](disk-fills-before-its-claim.md) | A disk that fills just before a failover loses the guest | mended |
@@ -147,6 +152,10 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [restored-folder-repeats-output](restored-folder-repeats-output.md) | A restored state folder could repeat output | mended |
 | [rolled-back-folder-repeats-output](rolled-back-folder-repeats-output.md) | A state folder whose file system is rolled back can repeat output | **open** |
 | [x86-limits-ignored](x86-limits-ignored.md) | An x86-64 program's limits on its own memory have no effect | **open** |
+| [rolled-back-folder-repeats-output](rolled-back-folder-repeats-output.md) | A state folder whose file system was rolled back could repeat output | mended |
+| [killed-cp-leaves-its-copy](killed-cp-leaves-its-copy.md) | A killed `cp` left its copy of the root disk | mended |
+| [empty-result-frees-the-disk](empty-result-frees-the-disk.md) | One empty file in `/job/out` freed a disk with the job's files beside it | mended |
+| [quiet-kernel-drops-vcpus](quiet-kernel-drops-vcpus.md) | A quiet kernel dropped vCPUs unnoticed | mended |
 | [rotated-log-repeats-a-write](rotated-log-repeats-a-write.md) | `attach` can repeat one write to a log that was appended to | mended |
 | [runner-drops-errors](runner-drops-errors.md) | The guest's runner took errors for answers | mended |
 | [self-pipe-fails-the-run](self-pipe-fails-the-run.md) | A job that left two harmless daemons exited 125 | mended |

@@ -246,7 +246,7 @@ REMAINS = [
     ("stale-folder", r"""cluster 3; truncate -s 1M d; mkfifo go
         spanvm run $on --state s --memory 128M --disk d -- sh -c 'for age in old new; do echo $age | tee out/f | dd of=/dev/vdb conv=fsync status=none; sync; echo $age; read go; done' <>go >log & client=$!
         await grep -q old log; kill -KILL ${pid[3]}; await says failovers 1; echo >go; await grep -q new log; kill -KILL $client ${pid[@]}; wait; up 1 2
-        spanvm cp --from n3 /job/out refused; is $? 125
+        spanvm cp --from n3 /job/out refused 2>err; is $? 125; grep 'may lack confirmed writes' err || exit 1
         spanvm cp --from n3 --stale /job/out asked && spanvm recover-disk --from n3 --stale --to asked.img; is "$? $(cat asked/f) $(head -c 3 asked.img)" '0 old old'
         cmp -n 3 d /dev/zero || exit 1; spanvm recover-disk --from n3 --from n2 --stale --to both.img; is "$? $(head -c 3 both.img)" '0 new'
         spanvm recover-disk --state s; is "$? $(head -c 3 d)" '0 new'"""),

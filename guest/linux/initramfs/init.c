@@ -5,12 +5,15 @@
 
 #include <err.h>
 #include <fcntl.h>
+#include <glob.h>
 #include <linux/mempolicy.h>
 #include <stdio.h>
 #include <string.h>
 #include <sys/mount.h>
 #include <sys/sendfile.h>
 #include <sys/syscall.h>
+#include <sys/sysinfo.h>
+#include <termios.h>
 #include <unistd.h>
 
 #define ROOT "/root"
@@ -43,6 +46,19 @@ static void read_command_line(void) {
     fclose(line);
 }
 
+// A kernel that is built or told to use fewer vCPUs drops the rest, and a quiet one does not even say so.
+static void check_vcpus(void) {
+    glob_t given;
+    if (mount("sysfs", "/sys", "sysfs", 0, NULL) != 0 || glob("/sys/firmware/devicetree/base/cpus/cpu@*", GLOB_NOSORT, NULL, &given) != 0)
+        return;
+    int usable = get_nprocs_conf();
+    if ((size_t)usable < given.gl_pathc) {
+        warnx("the guest's kernel cannot use all of its vCPUs: give --cpus %d or fewer", usable);
+        tcdrain(STDERR_FILENO);
+        _exit(1);
+    }
+}
+
 static void install(const char *source, const char *target) {
     int from = check(open(source, O_RDONLY | O_CLOEXEC), "read the initramfs");
     unlink(target);
@@ -65,6 +81,7 @@ int main(int count, char **arguments) {
     read_command_line();
     if (strcmp(memory, "interleaved") == 0)
         interleave_memory();
+    check_vcpus();
     check(mount("devtmpfs", "/dev", "devtmpfs", 0, NULL), "mount /dev");
     check(mount(device, ROOT, "ext4", 0, mount_options), "mount the root disk");
     check(mount("/dev", ROOT "/dev", NULL, MS_MOVE, NULL), "mount /dev on the root disk");

@@ -25,7 +25,7 @@ struct folder {
     bool is_copy;  // whether a link has led to it, or to a folder above it
 };
 
-static bool has_sent_file;
+static bool has_sent_work;  // whether a file that the job wrote has been sent, and was not empty
 static struct timespec staged_at;
 
 static uint64_t mix(uint64_t digest, uint64_t word) {
@@ -60,7 +60,7 @@ static void send_file(const char *path, const char *name, const struct stat *sta
     }
     fclose(file);
     send_close(name, status, digest | 1);
-    has_sent_file = true;
+    has_sent_work |= status->st_size > 0 && is_earlier(staged_at, status->st_ctim);
 }
 
 // The caller frees it.
@@ -174,14 +174,14 @@ void make_results_folder(void) {
         fail("create", RESULTS);
 }
 
-// A command may have removed /job/out, or put a link or a single file in its place. Says whether any file was sent.
+// A command may have removed /job/out, or put a link or a single file in its place. Says whether any bytes that the job wrote were sent.
 bool send_results(void) {
     char target[MAX_NAME_BYTES + 1] = "";
     if (access(RESULTS, F_OK) == 0 || errno != ENOENT)
         send_tree(RESULTS);
     else if (readlink(RESULTS, target, MAX_NAME_BYTES) > 0)
         send_left_out(basename(RESULTS), target);
-    return has_sent_file;
+    return has_sent_work;
 }
 
 // True for anything at /job/out but an empty folder.
@@ -205,12 +205,12 @@ void begin_noting_changes(void) {
         usleep(1000);
 }
 
-// Only files on `device` count. One that cannot be looked at may have changed.
+// Only files on `device` count, and none among the results. One that cannot be looked at may have changed.
 static bool has_changed(const char *path, dev_t device) {
     struct statx file;
     if (statx(AT_FDCWD, path, AT_SYMLINK_NOFOLLOW | AT_STATX_DONT_SYNC, STATX_TYPE | STATX_CTIME, &file) != 0)
         return true;
-    if (makedev(file.stx_dev_major, file.stx_dev_minor) != device)
+    if (makedev(file.stx_dev_major, file.stx_dev_minor) != device || strcmp(path, RESULTS) == 0)
         return false;
     if (!S_ISDIR(file.stx_mode))
         return S_ISREG(file.stx_mode) && is_earlier(staged_at, (struct timespec){file.stx_ctime.tv_sec, file.stx_ctime.tv_nsec});
@@ -227,7 +227,7 @@ static bool has_changed(const char *path, dev_t device) {
     return is_changed;
 }
 
-// Whether the job has made or changed a file anywhere on the root disk.
+// Whether the job has made or changed a file anywhere else on the root disk.
 bool has_changed_files(void) {
     struct stat root;
     return stat("/", &root) != 0 || has_changed("/", root.st_dev);

@@ -14,5 +14,6 @@ pub use connection::{CallError, Connection, key_file, receive_reply};
 pub use request::{LEASE, LONGEST_PROFILE, Plan, Reply, Request};
 pub use session::{Downstream, HEARTBEAT, INPUT_WINDOW_BYTES, InputProgress, Offsets, Upstream};
 pub use status::{
-    Activity, Assignment, Backlog, Description, GuestState, GuestStatus, Rollback, Roster, Usage,
+    Activity, Assignment, Backlog, Description, GuestState, GuestStatus, Rollback, Roster, SHUTDOWN_SKEW,
+    Usage,
 };

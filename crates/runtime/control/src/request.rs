@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use spanvm_board::{ClientId, Config};
-use spanvm_disk::{Extent, Holdings, Piece, RunId, Seal, ShareReport};
+use spanvm_disk::{CopyPart, Extent, Holdings, Piece, RunId, Seal, ShareReport};
 use spanvm_membership::View;
 use spanvm_profile::Profile;
 use spanvm_units::{NodeId, ViewId};
@@ -75,6 +75,8 @@ pub enum Request {
     Renew,
     /// How much free space has your folder? The reply is [`Reply::Room`].
     Room,
+    /// If your copy has lost files that you cannot put back, the replies are its [`Reply::CopyPart`]s. Then comes `Done`.
+    RemovedCopy(RunId),
 }
 
 /// What a node answers.
@@ -100,6 +102,8 @@ pub enum Reply {
     Damaged(String),
     /// See [`Request::Room`]. Not every file system says.
     Room(Option<u64>),
+    /// See [`Request::RemovedCopy`].
+    CopyPart(CopyPart),
 }
 
 /// A guest that is about to boot, less the contents of its memory and its disks.

@@ -32,9 +32,14 @@ pub struct Description {
     pub is_stopping: bool,
     /// Whether it has also tried all that could save its guest.
     pub is_resigned: bool,
+    /// Whether its copy of the disks has lost files, and has not put them back.
+    pub lacks_files: bool,
     /// What it has used.
     pub usage: Usage,
 }
+
+/// How long a node or a client that gets SIGTERM waits, to see whether the whole cluster is being shut down.
+pub const SHUTDOWN_SKEW: Duration = Duration::from_secs(2);
 
 /// What a node is doing.
 #[derive(Clone, Debug, Serialize, Deserialize)]

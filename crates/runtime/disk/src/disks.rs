@@ -5,6 +5,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 
@@ -14,8 +15,8 @@ use spanvm_units::{DiskNews, NodeId, Ruling, View, ViewId};
 
 use crate::pulse::Pulse;
 use crate::{
-    Catalog, CopySize, Error, Extents, FlushNumber, Folder, Health, Import, Message, Outside, Replication,
-    ViewRecord,
+    Catalog, CopySize, Error, Extents, FlushNumber, Folder, Health, Import, Message, Outside, RemovedCopy,
+    Replication, ViewRecord,
 };
 
 /// How often what has failed is tried again.
@@ -42,6 +43,7 @@ pub struct Disks {
     status: Arc<Mutex<Status>>,
     test: Arc<Mutex<Test>>,
     pulse: Pulse,
+    lacks_files: Arc<AtomicBool>,
 }
 
 enum Event {
@@ -51,6 +53,7 @@ enum Event {
     Message(NodeId, Message),
     ReadOut(String, Sender<Result<Extents, Error>>),
     TieToShare(ViewId, Sender<Result<(), Error>>),
+    FindRemovedCopy(Sender<Result<Option<RemovedCopy>, Error>>),
     Test,
     Tick,
     Idle,
@@ -89,7 +92,7 @@ impl Disks {
         let status = Arc::new(Mutex::new(Status::default()));
         let test = Arc::new(Mutex::new(Test::Passed));
         let storage = Folder::new(folder.as_ref(), me);
-        let pulse = storage.pulse();
+        let (pulse, lacks_files) = (storage.pulse(), storage.lack_of_files());
         let driver = Driver {
             folder: folder.as_ref().to_owned(),
             me,
@@ -101,7 +104,16 @@ impl Disks {
         };
         let thread = std::thread::Builder::new().name("disks".into());
         thread.spawn(move || driver.run(&queue)).expect("the host can start a thread");
-        Self { me, ruling: Mutex::default(), view: Mutex::default(), events, status, test, pulse }
+        Self {
+            me,
+            ruling: Mutex::default(),
+            view: Mutex::default(),
+            events,
+            status,
+            test,
+            pulse,
+            lacks_files,
+        }
     }
 
     /// Forgets every request of the view before. The caller submits again those that its checkpoint holds.
@@ -223,6 +235,18 @@ impl Disks {
         answer.recv().expect("the thread outlives its handle")
     }
 
+    /// Whether this node's copy has lost files, and has not put them back. It never waits.
+    pub fn lacks_files(&self) -> bool {
+        self.lacks_files.load(Ordering::SeqCst)
+    }
+
+    /// That copy, if it is sealed and cannot be put back. This blocks.
+    pub fn removed_copy(&self) -> Result<Option<RemovedCopy>, Error> {
+        let (reply, answer) = mpsc::channel();
+        self.post(Event::FindRemovedCopy(reply));
+        answer.recv().expect("the thread outlives its handle")
+    }
+
     fn post(&self, event: Event) {
         self.events.send(event).expect("the thread outlives its handle");
     }
@@ -302,6 +326,10 @@ impl<O: Outside> Driver<O> {
                     self.replication.sync_copy(view).map_err(Error::on("sync the disks in", &self.folder));
                 let _ =
                     reply.send(synced.and_then(|copy| copy.map_or(Ok(()), |copy| copy.tie_to_share(view))));
+            }
+            Event::FindRemovedCopy(reply) => {
+                let found = self.replication.sealed_copy().map_or(Ok(None), Folder::removed_copy);
+                let _ = reply.send(found.map_err(Error::Copy));
             }
             Event::ReadOut(serial, reply) => {
                 let extents = self.replication.sealed_copy().map(|copy| copy.extents(&serial));

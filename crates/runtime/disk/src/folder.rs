@@ -6,16 +6,18 @@
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::fs::{AtFlags, statat};
 use spanvm_units::{NodeId, ViewId};
 
 use crate::image::Image;
 use crate::layout::{self, at};
-use crate::paced_file::Access;
+use crate::paced_file::{Access, PacedFile};
 use crate::pulse::Pulse;
 use crate::share::{may_have_share, remove_share_with_copy, spend_share_with_copy};
-use crate::{Catalog, Edit, Error, Extents, RunId, Seal, Stamp, Storage, ViewRecord};
+use crate::{Catalog, Edit, Error, Extents, RemovedCopy, RunId, Seal, Stamp, Storage, ViewRecord};
 
 /// One life of a node's folder.
 #[derive(Debug)]
@@ -28,6 +30,7 @@ pub struct Folder {
     record: Option<ViewRecord>,
     /// A change in a later view than this spends the folder's share, unless that has been seen to.
     share_view: Option<ViewId>,
+    lacks_files: Arc<AtomicBool>,
 }
 
 #[derive(Debug)]
@@ -50,12 +53,28 @@ impl Folder {
             copy: None,
             record: None,
             share_view: Some(ViewId::default()),
+            lacks_files: Arc::default(),
         }
     }
 
     /// Beats whenever a step of work on the copy is done.
     pub(crate) fn pulse(&self) -> Pulse {
         self.pulse.clone()
+    }
+
+    /// Shows [`Storage::lacks_files`] to other threads, even while the files are being put back.
+    pub(crate) fn lack_of_files(&self) -> Arc<AtomicBool> {
+        self.lacks_files.clone()
+    }
+
+    /// The open, sealed copy, if it has lost files that cannot be put back.
+    pub(crate) fn removed_copy(&mut self) -> io::Result<Option<RemovedCopy>> {
+        if self.restore_copy().is_ok() || !self.lacks_files() {
+            return Ok(None);
+        }
+        let (record, copy) = (self.record.clone().unwrap_or_default(), self.copy());
+        let files = copy.images.iter_mut().flat_map(Image::files).map(|file| file.share());
+        Ok(Some(RemovedCopy { files: files.collect::<io::Result<_>>()?, seal: copy.seal.clone(), record }))
     }
 
     /// Opens the copy that this life of the node imported before boot, and says whether there is one.
@@ -109,6 +128,11 @@ impl Folder {
         self.copy.as_mut().expect("a copy is open")
     }
 
+    fn close_copy(&mut self) {
+        self.copy = None;
+        self.lacks_files.store(false, Ordering::SeqCst);
+    }
+
     fn remove_copies(&self, run: RunId) -> io::Result<()> {
         let copies = layout::copies(&self.path, run).map_err(io::Error::other)?;
         copies.iter().try_for_each(|copy| layout::remove_copy(copy, &self.pulse))
@@ -159,7 +183,7 @@ impl Storage for Folder {
     }
 
     fn begin_copy(&mut self, seal: Seal, used_bytes: u64) -> io::Result<()> {
-        self.copy = None;
+        self.close_copy();
         let path = layout::copy_path(&self.path, &seal);
         self.copy = Some(self.create_copy(&path, seal, used_bytes).map_err(at(&path))?);
         Ok(())
@@ -168,6 +192,7 @@ impl Storage for Folder {
     fn seal_copy(&mut self) -> io::Result<()> {
         let copy = self.copy();
         let path = layout::seal_path(&copy.path);
+        copy.images.iter_mut().flat_map(Image::files).for_each(PacedFile::keep_writes);
         // The images' names must be durable before the seal's can be.
         layout::sync_parent(&path).and_then(|()| layout::store(&path, &copy.seal)).map_err(at(&path))
     }
@@ -180,6 +205,7 @@ impl Storage for Folder {
         };
         for file in images.iter_mut().flat_map(Image::files) {
             if !find(file.path())?.map_or(Ok(false), |found| file.is(&found))? {
+                self.lacks_files.store(true, Ordering::SeqCst);
                 layout::create_directory(path).map_err(at(path))?;
                 check_room(path, file.used_bytes()?).map_err(at(file.path()))?;
                 file.restore()?;
@@ -192,11 +218,16 @@ impl Storage for Folder {
         {
             self.record_view(run, &record)?;
         }
-        if has_seal {
-            Ok(())
-        } else {
-            layout::create_directory(&self.copy().path).and_then(|()| self.seal_copy())
+        if !has_seal {
+            self.lacks_files.store(true, Ordering::SeqCst);
+            layout::create_directory(&self.copy().path).and_then(|()| self.seal_copy())?;
         }
+        self.lacks_files.store(false, Ordering::SeqCst);
+        Ok(())
+    }
+
+    fn lacks_files(&self) -> bool {
+        self.lacks_files.load(Ordering::SeqCst)
     }
 
     fn unseal_copy(&mut self) {
@@ -209,7 +240,7 @@ impl Storage for Folder {
     }
 
     fn free_copies(&mut self, run: RunId) {
-        self.copy = None;
+        self.close_copy();
         if !may_have_share(&self.path, run)
             && let Err(error) = self.remove_copies(run)
         {

@@ -3,9 +3,11 @@
 //! A copy changes in a view only after that view is on record, so no write is ever confirmed without a durable
 //! trace of which copies missed it. A copy that fails while it is being filled is abandoned, since the log
 //! will give it up. A copy that has failed to sync is never synced or read again: the host may have
-//! dropped the pages that it could not write, and would report success with the old content.
+//! dropped the pages that it could not write, and would report success with the old content. A sync that only lacks room loses
+//! nothing, since the [storage](Storage::sync) keeps those writes. The copy then takes no change until that sync has succeeded.
 //!
 //! A sealed copy counts only while recovery would find it. So its files are looked for after each change, and at each scrub.
+//! One that cannot put them back takes no change either, so that it can be [rescued](crate::Rescue) as it is.
 
 use std::io;
 
@@ -13,8 +15,9 @@ use spanvm_board::MAX_PENDING_DISK_BYTES;
 use spanvm_units::{NodeId, Replica};
 
 use crate::cursor::Cursor;
+use crate::layout::lacks_room;
 use crate::message::{Order, Outcome};
-use crate::{Catalog, Damage, Edit, RunId, Seal, Span, Stamp, Storage, ViewRecord};
+use crate::{Catalog, Damage, Edit, Extent, RunId, Seal, Span, Stamp, Storage, ViewRecord};
 
 pub(crate) struct Keeper<S> {
     pub me: NodeId,
@@ -28,6 +31,8 @@ pub(crate) struct Keeper<S> {
     run: Option<RunId>,
     view_recorded: bool,
     sync_failure: Option<String>,
+    /// Whether the last sync lacked room.
+    owes_sync: bool,
     /// The latest that the primaries have sent.
     stamp: Stamp,
     /// The last damage that was found, until someone takes it to be mended.
@@ -39,7 +44,20 @@ impl<S: Storage> Keeper<S> {
     pub fn new(me: NodeId, storage: S) -> Self {
         let (view, sealed, filling, run, view_recorded, sync_failure, stamp, damage, scrubbed) =
             Default::default();
-        Self { me, view, storage, sealed, filling, run, view_recorded, sync_failure, stamp, damage, scrubbed }
+        Self {
+            me,
+            view,
+            storage,
+            sealed,
+            filling,
+            run,
+            view_recorded,
+            sync_failure,
+            owes_sync: false,
+            stamp,
+            damage,
+            scrubbed,
+        }
     }
 
     pub fn enter_view(&mut self, view: ViewRecord) {
@@ -174,15 +192,21 @@ impl<S: Storage> Keeper<S> {
         };
         self.witness(run)?;
         match order {
-            Order::Write { disk, extents } => extents.iter().try_for_each(|extent| {
-                self.catalog()?.check_range(*disk, extent.offset, extent.data.len() as u64)?;
-                self.storage.write(*disk, extent.offset, &extent.data)
-            }),
+            Order::Write { disk, extents } => self.write(*disk, extents),
             Order::Change { edits, stamp } => self.change(edits, *stamp),
             &Order::Sync(stamp) => self.sync(stamp),
             Order::Begin { catalog, used_bytes } => self.begin(catalog, *used_bytes),
             &Order::Seal(stamp) => self.seal(stamp),
         }
+    }
+
+    /// Mended blocks are synced at once, since a sealed copy keeps them in memory until then.
+    fn write(&mut self, disk: usize, extents: &[Extent]) -> io::Result<()> {
+        for Extent { offset, data } in extents {
+            self.catalog()?.check_range(disk, *offset, data.len() as u64)?;
+            self.storage.write(disk, *offset, data)?;
+        }
+        if self.sealed && !self.owes_sync { self.sync(self.stamp) } else { Ok(()) }
     }
 
     /// Nobody recovers from a copy that is being filled, so its seal does the syncing.
@@ -194,6 +218,12 @@ impl<S: Storage> Keeper<S> {
             return self.edit(edits);
         }
         self.check_intact()?;
+        if self.owes_sync {
+            self.sync(self.stamp)?;
+        }
+        if self.storage.lacks_files() {
+            self.restore()?;
+        }
         let edited = self.storage.announce(edits).and_then(|()| self.edit(edits));
         // What a failed change has left is synced too, since the next intent will not excuse it.
         let synced = self.sync(if edited.is_ok() { stamp } else { self.stamp });
@@ -214,7 +244,10 @@ impl<S: Storage> Keeper<S> {
     fn sync(&mut self, stamp: Stamp) -> io::Result<()> {
         self.check_intact()?;
         self.stamp = self.stamp.merge(stamp);
-        self.storage.sync(self.stamp).inspect_err(|error| self.sync_failure = Some(error.to_string()))
+        let outcome = self.storage.sync(self.stamp);
+        self.owes_sync = outcome.as_ref().is_err_and(lacks_room);
+        self.sync_failure = outcome.as_ref().err().filter(|_| !self.owes_sync).map(io::Error::to_string);
+        outcome
     }
 
     fn begin(&mut self, catalog: &Catalog, used_bytes: u64) -> io::Result<()> {

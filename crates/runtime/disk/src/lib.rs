@@ -34,6 +34,7 @@ mod proof;
 mod pulse;
 mod recovery;
 mod replication;
+mod rescue;
 mod salvage;
 mod share;
 mod sparse;
@@ -52,6 +53,7 @@ pub use message::Message;
 pub use proof::Evidence;
 pub use recovery::{Recovered, discard, find_run, recover, recover_from};
 pub use replication::{Health, Outside, Replication};
+pub use rescue::{CopyPart, RemovedCopy, Rescue};
 pub use salvage::{Sink, Source, Unchecked};
 pub use share::{
     Manifest, ShareReader, ShareReport, ShareWriter, adopt_copy, free_spent_share, note_spent, spend_share,
@@ -59,4 +61,4 @@ pub use share::{
 pub use sparse::{Extent, Extents};
 pub use stamp::{FlushNumber, Stamp};
 pub use storage::{Damage, Edit, Seal, Span, Storage, ViewRecord};
-pub use transfer::{Export, Import};
+pub use transfer::{Export, Import, Target};

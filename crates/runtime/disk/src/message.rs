@@ -7,6 +7,7 @@ use std::io;
 use serde::{Deserialize, Serialize};
 use spanvm_units::{Replica, ViewId};
 
+use crate::layout::lacks_room;
 use crate::{Catalog, CopySize, Edit, Error, Extent, RunId, Span, Stamp};
 
 /// One message between two nodes.
@@ -46,8 +47,7 @@ pub(crate) struct Failure {
 
 impl From<io::Error> for Failure {
     fn from(error: io::Error) -> Self {
-        let lacks_room = matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
-        Self { why: error.to_string(), lacks_room }
+        Self { why: error.to_string(), lacks_room: lacks_room(&error) }
     }
 }
 

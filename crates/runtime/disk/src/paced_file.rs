@@ -2,7 +2,10 @@
 //!
 //! A sync may have gigabytes to write, and until it returns a slow disk looks like a hung one. So what has been
 //! written is first sent to the disk piece by piece, with a beat of the pulse for each, and the sync itself finds
-//! little left. Once a sync has failed, so does every later one: Linux reports lost pages only once.
+//! little left.
+//!
+//! Linux may drop the pages of a failed sync, and reports that only once. So every later sync fails too, with one exception. A file that
+//! [keeps its writes](PacedFile::keep_writes) and has only lacked room makes all of them again before the next sync.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -16,7 +19,7 @@ use std::time::{Duration, Instant};
 use rustix::fs::{FallocateFlags, Stat, fstat};
 use rustix::io::Errno;
 
-use crate::layout::{at, sync_parent};
+use crate::layout::{at, lacks_room, sync_parent};
 use crate::pulse::Pulse;
 use crate::sparse::{self, CHUNK_BYTES};
 
@@ -35,6 +38,23 @@ pub(crate) struct PacedFile {
     /// The pieces that have been written since the last sync.
     written: BTreeSet<u64>,
     sync_failure: Option<String>,
+    /// The writes since the last sync that succeeded, oldest first, if they are kept.
+    kept: Option<Vec<KeptWrite>>,
+    /// Whether a sync has lacked room, so that the host may have dropped any of those.
+    must_rewrite: bool,
+}
+
+#[derive(Debug)]
+struct KeptWrite {
+    range: Range<u64>,
+    content: Content,
+}
+
+#[derive(Debug)]
+enum Content {
+    Bytes(Vec<u8>),
+    Zeros,
+    Hole,
 }
 
 /// How a file is opened.
@@ -64,7 +84,15 @@ impl PacedFile {
             }
         };
         let file = open().map_err(at(&path))?;
-        Ok(Self { path, file, pulse, is_synced: !is_new, written: BTreeSet::new(), sync_failure: None })
+        let (written, sync_failure, must_rewrite) = Default::default();
+        let kept = (access == Access::Write).then(Vec::new);
+        Ok(Self { path, file, pulse, is_synced: !is_new, written, sync_failure, kept, must_rewrite })
+    }
+
+    /// From now on, each write stays in memory until it is synced, as in a file that is opened with [`Access::Write`].
+    pub fn keep_writes(&mut self) {
+        assert!(self.is_synced || self.kept.is_some(), "no earlier write is left to be lost");
+        self.kept.get_or_insert_default();
     }
 
     pub fn path(&self) -> &PathBuf {
@@ -73,46 +101,105 @@ impl PacedFile {
 
     pub fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.file.read_exact_at(buffer, offset).map_err(at(&self.path))?;
+        if self.must_rewrite {
+            self.kept.iter().flatten().for_each(|write| write.show_in(offset, buffer));
+        }
         self.pulse.beat();
         Ok(())
     }
 
     pub fn write(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {
-        self.is_synced = false;
-        self.written.extend(offset / PIECE_BYTES..(offset + data.len() as u64).div_ceil(PIECE_BYTES));
-        self.file.write_all_at(data, offset).map_err(at(&self.path))?;
-        self.pulse.beat();
-        Ok(())
+        self.put_and_keep(offset, data, |taken| Content::Bytes(taken.to_vec()))
+    }
+
+    fn put_and_keep(&mut self, offset: u64, data: &[u8], content: fn(&[u8]) -> Content) -> io::Result<()> {
+        let mut count = 0;
+        let outcome = self.put(offset, data, &mut count);
+        self.keep(offset..offset + count as u64, || content(&data[..count]));
+        outcome
     }
 
     /// Punches a hole, if the file system can.
     pub fn zero(&mut self, range: Range<u64>) -> io::Result<()> {
         self.is_synced = false;
-        let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        match rustix::fs::fallocate(&self.file, punch, range.start, range.end - range.start) {
-            Err(Errno::NOTSUP | Errno::NOSYS) => {
-                // A discard may cover the whole disk, and must not fill its holes.
-                let (zeros, end) = (vec![0; CHUNK_BYTES as usize], range.end);
-                let mut found = zeros.clone();
-                range.step_by(zeros.len()).try_for_each(|start| {
-                    let count = CHUNK_BYTES.min(end - start) as usize;
-                    self.read(start, &mut found[..count])?;
-                    if found[..count] == zeros[..count] { Ok(()) } else { self.write(start, &zeros[..count]) }
-                })
-            }
-            other => other.map_err(io::Error::from).map_err(at(&self.path)),
+        match self.punch(&range) {
+            Ok(()) => self.keep(range, || Content::Hole),
+            Err(Errno::NOTSUP | Errno::NOSYS) => self.write_zeros(range)?,
+            Err(errno) => return Err(at(&self.path)(errno.into())),
         }
+        Ok(())
+    }
+
+    /// A discard may cover the whole disk, and must not fill its holes.
+    fn write_zeros(&mut self, range: Range<u64>) -> io::Result<()> {
+        let (zeros, end) = (vec![0; CHUNK_BYTES as usize], range.end);
+        let mut found = zeros.clone();
+        for start in range.step_by(zeros.len()) {
+            let count = CHUNK_BYTES.min(end - start) as usize;
+            self.read(start, &mut found[..count])?;
+            if found[..count] != zeros[..count] {
+                self.put_and_keep(start, &zeros[..count], |_| Content::Zeros)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn keep(&mut self, range: Range<u64>, content: impl FnOnce() -> Content) {
+        let Some(kept) = &mut self.kept else { return };
+        // What is tried again and again during the wait for room must not pile up.
+        if self.must_rewrite {
+            kept.retain(|earlier| earlier.range != range);
+        }
+        kept.push(KeptWrite { range, content: content() });
+    }
+
+    /// Even after an error, `count` says how many bytes the file has taken.
+    fn put(&mut self, offset: u64, data: &[u8], count: &mut usize) -> io::Result<()> {
+        self.is_synced = false;
+        self.written.extend(offset / PIECE_BYTES..(offset + data.len() as u64).div_ceil(PIECE_BYTES));
+        while *count < data.len() {
+            match self.file.write_at(&data[*count..], offset + *count as u64) {
+                Ok(0) => return Err(at(&self.path)(io::ErrorKind::WriteZero.into())),
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                taken => *count += taken.map_err(at(&self.path))?,
+            }
+        }
+        self.pulse.beat();
+        Ok(())
+    }
+
+    fn punch(&self, range: &Range<u64>) -> Result<(), Errno> {
+        let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        rustix::fs::fallocate(&self.file, punch, range.start, range.end - range.start)
     }
 
     pub fn sync(&mut self) -> io::Result<()> {
         if self.sync_failure.is_none() && !self.is_synced {
-            let pieces = Vec::from_iter(std::mem::take(&mut self.written));
-            let outcome = self.write_back(&pieces).and_then(|()| self.file.sync_data());
-            self.sync_failure = outcome.map_err(at(&self.path)).err().map(|error| error.to_string());
-            self.is_synced = true;
+            let outcome = self.rewrite().and_then(|()| {
+                let pieces = Vec::from_iter(std::mem::take(&mut self.written));
+                self.write_back(&pieces).and_then(|()| self.file.sync_data()).map_err(at(&self.path))
+            });
             self.pulse.beat();
+            self.must_rewrite = self.kept.is_some() && outcome.as_ref().is_err_and(lacks_room);
+            if self.must_rewrite {
+                return outcome;
+            }
+            self.sync_failure = outcome.err().map(|error| error.to_string());
+            self.is_synced = true;
+            self.kept.iter_mut().for_each(Vec::clear);
         }
         self.sync_failure.as_deref().map_or(Ok(()), |reason| Err(io::Error::other(reason)))
+    }
+
+    fn rewrite(&mut self) -> io::Result<()> {
+        let Some(kept) = self.kept.take_if(|_| self.must_rewrite) else { return Ok(()) };
+        let outcome = kept.iter().try_for_each(|KeptWrite { range, content }| match content {
+            Content::Bytes(data) => self.put(range.start, data, &mut 0),
+            Content::Zeros => self.put(range.start, &vec![0; (range.end - range.start) as usize], &mut 0),
+            Content::Hole => self.punch(range).map_err(|errno| at(&self.path)(errno.into())),
+        });
+        self.kept = Some(kept);
+        outcome
     }
 
     pub fn next_data(&self, from: u64) -> io::Result<Option<u64>> {
@@ -121,6 +208,11 @@ impl PacedFile {
 
     pub fn used_bytes(&self) -> io::Result<u64> {
         Ok(self.file.metadata().map_err(at(&self.path))?.blocks() * 512)
+    }
+
+    /// Another descriptor of it.
+    pub fn share(&self) -> io::Result<File> {
+        self.file.try_clone().map_err(at(&self.path))
     }
 
     /// Whether this is the file that was found under some name.
@@ -144,16 +236,8 @@ impl PacedFile {
     fn copy_to(&self, path: &Path) -> io::Result<File> {
         let copy =
             File::options().read(true).write(true).create(true).truncate(true).mode(0o600).open(path)?;
-        let (bytes, mut done) = (self.file.metadata()?.len(), 0);
-        copy.set_len(bytes)?;
-        while let Some(offset) = self.next_data(done)?.filter(|&offset| offset < bytes) {
-            let mut chunk = vec![0; CHUNK_BYTES.min(bytes - offset) as usize];
-            self.file.read_exact_at(&mut chunk, offset)?;
-            for extent in sparse::non_zero_extents(offset, &chunk) {
-                copy.write_all_at(&extent.data, extent.offset)?;
-            }
-            done = offset + chunk.len() as u64;
-        }
+        copy.set_len(self.file.metadata()?.len())?;
+        sparse::for_each_chunk(&self.file, |chunk| sparse::write_sparsely(&copy, &chunk))?;
         copy.sync_all().map(|()| copy)
     }
 
@@ -186,6 +270,22 @@ impl PacedFile {
             _ => self.pulse.beat(),
         }
         Ok(())
+    }
+}
+
+impl KeptWrite {
+    /// Copies its part of the bytes that begin at `offset`.
+    fn show_in(&self, offset: u64, buffer: &mut [u8]) {
+        let (start, end) = (self.range.start.max(offset), self.range.end.min(offset + buffer.len() as u64));
+        if start < end {
+            let part = &mut buffer[(start - offset) as usize..(end - offset) as usize];
+            match &self.content {
+                Content::Bytes(data) => {
+                    part.copy_from_slice(&data[(start - self.range.start) as usize..][..part.len()])
+                }
+                Content::Zeros | Content::Hole => part.fill(0),
+            }
+        }
     }
 }
 

@@ -19,6 +19,10 @@ pub struct Evidence {
     pub reached_view: ViewId,
     /// The view in which a client saw the guest end, if one did.
     pub last_view: Option<ViewId>,
+    /// Whether clients have noted how far the run got, so that proof takes one of those notes.
+    pub needs_original: bool,
+    /// Whether one was found that is not itself a copy.
+    pub has_original: bool,
     /// Whether the user wants the best copy that there is, with no proof.
     pub is_waived: bool,
 }
@@ -49,7 +53,10 @@ impl Evidence {
                 Some(format!("it is of view {found}, and the guest went on to view {reached}"))
             }
             _ if self.last_view.is_some_and(|last| found >= last) => None,
-            Some(view) if view.id == found => missing_witnesses(all, view),
+            Some(view) if view.id == found => missing_witnesses(all, view).or_else(|| {
+                let why = "all of it may be a backup, since the client's notes of how far the run got are missing or are copies";
+                (self.needs_original && !self.has_original).then(|| why.into())
+            }),
             _ => Some("no folder has a record of its view".into()),
         }
     }

@@ -12,7 +12,8 @@ use spanvm_units::NodeId;
 use crate::pulse::Pulse;
 use crate::salvage::Salvage;
 use crate::{
-    Catalog, Error, Evidence, FlushNumber, Holdings, RunId, SealedCopy, Source, Stamp, Unchecked, layout,
+    Catalog, Error, Evidence, FlushNumber, Holdings, RunId, SealedCopy, Source, Stamp, Target, Unchecked,
+    layout,
 };
 
 const MOST_OFFSETS_NAMED: usize = 16;
@@ -33,12 +34,12 @@ pub struct Recovered {
 /// Replaces `target` by the disk with a serial, from some folders of this machine. It changes none of them.
 ///
 /// `run` may be left out if the folders hold the disk for only one.
-pub fn recover(
+pub fn recover<'a>(
     folders: &[impl AsRef<Path>],
     run: Option<RunId>,
     evidence: Evidence,
     serial: &str,
-    target: &Path,
+    target: impl Into<Target<'a>>,
     unchecked: Unchecked,
 ) -> Result<Recovered, Error> {
     let folders = Vec::from_iter(folders.iter().map(|folder| folder.as_ref().to_owned()));
@@ -48,14 +49,14 @@ pub fn recover(
 }
 
 /// The same from any sources, each with its holdings.
-pub fn recover_from(
+pub fn recover_from<'a>(
     sources: &[(Holdings, impl Source)],
     evidence: Evidence,
     serial: &str,
-    target: &Path,
+    target: impl Into<Target<'a>>,
     unchecked: Unchecked,
 ) -> Result<Recovered, Error> {
-    let mut known = evidence.holdings.clone();
+    let (mut known, target) = (evidence.holdings.clone(), target.into());
     assert!(known.copies.is_empty(), "every copy has a source");
     sources.iter().for_each(|(holdings, _)| known.add(holdings.clone()));
     let owners = Vec::from_iter(
@@ -99,7 +100,7 @@ fn export(
     trusted: &[(&impl Source, &SealedCopy)],
     rank: usize,
     serial: &str,
-    target: &Path,
+    target: Target,
     unchecked: Unchecked,
     warnings: &mut Vec<String>,
 ) -> Result<(), Error> {

@@ -5,13 +5,13 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use crate::image::Image;
 use crate::paced_file::Access;
 use crate::pulse::Pulse;
 use crate::sparse::BLOCK_BYTES;
-use crate::{Error, Export, Extent, Piece, Seal, layout};
+use crate::{Error, Export, Extent, Piece, Seal, Target, layout};
 
 /// A copy with more bad blocks than this is not worth starting from.
 const MAX_FLAWS: usize = 1 << 20;
@@ -66,7 +66,7 @@ pub(crate) struct Salvage<'a> {
 
 impl<'a> Salvage<'a> {
     /// Reads one copy whole.
-    pub fn begin(source: &impl Source, seal: &Seal, serial: &'a str, target: &Path) -> Result<Self, Error> {
+    pub fn begin(source: &impl Source, seal: &Seal, serial: &'a str, target: Target) -> Result<Self, Error> {
         let disk = seal.catalog.position(serial).ok_or_else(|| Error::NoCopy(serial.to_owned()))?;
         let bytes = seal.catalog.disks[disk].bytes;
         let (mut export, mut flaws) = (Export::begin(target, bytes)?, BTreeSet::new());

@@ -104,3 +104,21 @@ pub(crate) fn non_zero_extents(start: u64, chunk: &[u8]) -> Vec<Extent> {
         .map(|run| Extent { offset: start + run.start as u64, data: chunk[run].to_vec() })
         .collect()
 }
+
+/// Reads a file, but for its holes.
+pub(crate) fn for_each_chunk(file: &File, mut sink: impl FnMut(Extent) -> io::Result<()>) -> io::Result<()> {
+    let (bytes, mut done) = (file.metadata()?.len(), 0);
+    while let Some(offset) = next_data(file, done)?.filter(|&offset| offset < bytes) {
+        let mut data = vec![0; CHUNK_BYTES.min(bytes - offset) as usize];
+        file.read_exact_at(&mut data, offset)?;
+        done = offset + data.len() as u64;
+        sink(Extent { offset, data })?;
+    }
+    Ok(())
+}
+
+/// Writes a chunk to a new file, and leaves holes for its zeros.
+pub(crate) fn write_sparsely(file: &File, chunk: &Extent) -> io::Result<()> {
+    let extents = non_zero_extents(chunk.offset, &chunk.data);
+    extents.iter().try_for_each(|extent| file.write_all_at(&extent.data, extent.offset))
+}

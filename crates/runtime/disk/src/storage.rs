@@ -149,6 +149,10 @@ pub trait Storage {
     fn seal_copy(&mut self) -> io::Result<()>;
     /// Durably puts back any file of the open, sealed copy that has been removed or replaced from outside.
     fn restore_copy(&mut self) -> io::Result<()>;
+    /// Whether that has found such a file, and has not put it back.
+    fn lacks_files(&self) -> bool {
+        false
+    }
     /// Takes the seal from the open copy, which no view counts on any more, unless a snapshot does.
     fn unseal_copy(&mut self);
     /// Removes the open copy, which is incomplete.
@@ -165,6 +169,7 @@ pub trait Storage {
     /// Writes zeros to the open copy.
     fn zero(&mut self, disk: usize, offset: u64, bytes: u64) -> io::Result<()>;
     /// Makes every write so far survive a loss of power, and after them the stamp.
+    /// If it fails for lack of room, no write is lost, and it may be called again. After any other failure some may be.
     fn sync(&mut self, stamp: Stamp) -> io::Result<()>;
 
     /// Skips holes: an offset, at or after `from`, before which there are only zeros. `None` if all the rest is.

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{XattrFlags, fgetxattr, fremovexattr, fsetxattr};
 use rustix::io::Errno;
 use spanvm_units::{NodeId, ViewId};
-use tempfile::NamedTempFile;
+use tempfile::TempPath;
 
 use crate::{Catalog, Error, Extent, Folder, Seal, Stamp, Storage, layout};
 
@@ -57,21 +57,45 @@ impl Drop for Import {
     }
 }
 
+/// Where a disk is written to.
+#[derive(Clone, Copy, Debug)]
+pub enum Target<'a> {
+    /// A file that is replaced in one step.
+    Path(&'a Path),
+    /// An open file in this folder that has no name, so that a kill leaves nothing behind.
+    Scratch(&'a File, &'a Path),
+}
+
+impl<'a, P: AsRef<Path> + ?Sized> From<&'a P> for Target<'a> {
+    fn from(path: &'a P) -> Self {
+        Self::Path(path.as_ref())
+    }
+}
+
 /// The new content of a user's file, while it arrives.
 ///
 /// To learn before boot whether a file can be replaced afterwards, begin an export and drop it.
 #[derive(Debug)]
 pub struct Export {
     target: PathBuf,
-    draft: NamedTempFile,
+    file: File,
+    /// A scratch file has none.
+    draft: Option<TempPath>,
     bytes: u64,
 }
 
 impl Export {
     /// Makes a file of `bytes` zeros beside the target. A link is followed, and the owner and the rights are kept.
-    pub fn begin(target: &Path, bytes: u64) -> Result<Self, Error> {
+    pub fn begin<'a>(target: impl Into<Target<'a>>, bytes: u64) -> Result<Self, Error> {
         layout::survive_file_size_limit();
-        Self::try_begin(target, bytes).map_err(Error::on("replace", target))
+        match target.into() {
+            Target::Path(target) => Self::try_begin(target, bytes).map_err(Error::on("replace", target)),
+            Target::Scratch(file, folder) => {
+                let file = file.set_len(0).and_then(|()| file.set_len(bytes)).and_then(|()| file.try_clone());
+                let file = file.map_err(Error::on("copy the disk into", folder))?;
+                Ok(Self { target: folder.to_owned(), file, draft: None, bytes })
+            }
+        }
     }
 
     /// Removes the drafts that killed exports have left beside a target. The caller must keep other exports away from that target.
@@ -103,28 +127,30 @@ impl Export {
             copy_acl(&file, draft.as_file())?;
             draft.as_file().set_permissions(old.permissions())?;
         }
-        Ok(Self { target, draft, bytes })
+        let (file, draft) = draft.into_parts();
+        Ok(Self { target, file, draft: Some(draft), bytes })
     }
 
     /// The file that is to take the target's place. It may itself be the target of another export.
     pub fn draft(&self) -> &Path {
-        self.draft.path()
+        self.draft.as_ref().expect("the target is a path")
     }
 
     /// Writes a part of the new content.
     pub fn write(&mut self, extent: &Extent) -> Result<(), Error> {
         let written = match extent.offset.checked_add(extent.data.len() as u64) {
-            Some(end) if end <= self.bytes => self.draft.as_file().write_all_at(&extent.data, extent.offset),
+            Some(end) if end <= self.bytes => self.file.write_all_at(&extent.data, extent.offset),
             _ => Err(io::Error::other("an extent lies beyond the end of the disk")),
         };
-        written.map_err(Error::on("write the new", &self.target))
+        let action = if self.draft.is_some() { "write the new" } else { "copy the disk into" };
+        written.map_err(Error::on(action, &self.target))
     }
 
     /// Durably puts the new content in the target's place.
     pub fn finish(self) -> Result<(), Error> {
-        let Self { target, draft, .. } = self;
+        let Self { target, file, draft: Some(draft), .. } = self else { return Ok(()) };
         let replace = || {
-            draft.as_file().sync_all()?;
+            file.sync_all()?;
             draft.persist(&target)?;
             layout::sync_parent(&target)
         };

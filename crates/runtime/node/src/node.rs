@@ -216,6 +216,7 @@ impl Node {
             past,
             stopped,
             is_stopping,
+            lacks_files: guest.is_some_and(|guest| guest.disks().lacks_files()),
             is_resigned,
             usage,
         }

@@ -83,6 +83,9 @@ fn answer_all(node: &Node, mut client: ClientStream) -> Result<(), WireError> {
             Request::Stop { .. } => Reply::Done,
             Request::Holdings(run) => Holdings::of(&node.folder.0, run).map_or_else(refusal, Reply::Holdings),
             Request::ReadCopy { seal, serial, range } => send_copy(node, &mut client, &seal, &serial, range),
+            Request::RemovedCopy(run) => {
+                reply(guest_of(node, run).and_then(|guest| send_removed_copy(&guest, &mut client)))
+            }
             Request::Discard(run) if guest_of(node, run).is_ok() => refusal("the guest has not ended"),
             Request::Discard(run) => {
                 let sent = wire::send(&mut client, &reply(spanvm_disk::discard(&node.folder.0, run)));
@@ -129,6 +132,12 @@ fn send_copy(node: &Node, client: &mut ClientStream, seal: &Seal, serial: &str, 
         node.farewell.handle_copy_wanted();
         wire::send(client, &Reply::Piece(piece)).map_err(gone)
     }))
+}
+
+fn send_removed_copy(guest: &Guest, client: &mut ClientStream) -> Result<(), String> {
+    let Some(copy) = guest.disks().removed_copy().map_err(|error| error.to_string())? else { return Ok(()) };
+    let send = |part| wire::send(client, &Reply::CopyPart(part)).map_err(std::io::Error::other);
+    copy.send(send).map_err(|error| error.to_string())
 }
 
 fn guest_of(node: &Node, run: RunId) -> Result<Arc<Guest>, String> {

@@ -7,15 +7,13 @@
 use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
-use spanvm_control::{GuestState, GuestStatus};
+use spanvm_control::{GuestState, GuestStatus, SHUTDOWN_SKEW};
 use spanvm_membership::{Member, Suspension};
 use spanvm_units::NodeId;
 
 use crate::lookout;
 use crate::node::Node;
 
-/// How long a node waits to see whether the others are told to stop too.
-const SKEW: Duration = Duration::from_secs(2);
 /// How long a member that could not save its share has to begin leaving, before the others do.
 const HEAD_START: Duration = Duration::from_secs(10);
 /// The fewest members that a guest with protection can run on.
@@ -71,7 +69,7 @@ impl Shutdown {
             return Step::Leave;
         }
         if !self.are_too_few_staying(node, status) {
-            return if self.told_at.elapsed() < SKEW { Step::Wait } else { Step::Leave };
+            return if self.told_at.elapsed() < SHUTDOWN_SKEW { Step::Wait } else { Step::Leave };
         }
         match failed.zip(self.failed_at) {
             None => Step::Suspend,

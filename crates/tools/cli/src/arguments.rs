@@ -194,6 +194,9 @@ pub enum Command {
         /// If the job's input is unfinished, let all of this stdin be the rest, although it is not the same pipe or file
         #[arg(long)]
         new_stdin: bool,
+        /// Go on from a state folder that has been copied to this machine, on your word that it is no backup
+        #[arg(long)]
+        moved: bool,
         #[command(flatten)]
         cluster: Cluster,
     },

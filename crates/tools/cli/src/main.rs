@@ -102,11 +102,12 @@ fn execute(Arguments { command, mut reserved, .. }: Arguments) -> Result<u8> {
         }
         Command::Stop { state, cluster, force } => client::stop(&target(state, cluster)?, force)?,
         Command::Suspend { state, cluster } => client::suspend(&target(state, cluster)?)?,
-        Command::Resume { state, new_stdin, cluster: Cluster { cluster, keys } } => {
+        Command::Resume { state, new_stdin, moved, cluster: Cluster { cluster, keys } } => {
             return Ok(client::resume(
                 &find(state)?,
                 keys.map(|keys| (cluster, keys)),
                 other_stdin(new_stdin),
+                moved,
             )?);
         }
         Command::Rm { state, force } => client::remove(&find(state)?, force)?,

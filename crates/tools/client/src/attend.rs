@@ -124,7 +124,7 @@ pub(crate) fn stop_as_client(state: &StateFolder, request: StopRequest) -> Resul
     // The job cannot end while it waits for a read.
     pass_read_errors(state)?;
     client.takes_stdin = false;
-    client.notifier.send(Notice::Signal(request.signal));
+    client.notifier.send(Notice::Stop(request));
     client.resume(&Run { forwards: Vec::new(), ..run })?;
     match state.run_if_any()?.map(|run| run.stage) {
         Some(Stage::Suspended) => stop_as_client(state, request),
@@ -345,9 +345,16 @@ impl Client {
                     });
                 }
                 (Some(Notice::Signal(SIGHUP)), _) => return Ok(Outcome::Detached(signal_status(SIGHUP))),
-                (Some(Notice::Signal(signal)), _) => stopping.handle_signal(signal, signal_status(signal))?,
+                (Some(Notice::Signal(signal)), _) => {
+                    if stopping.handle_signal(signal)? {
+                        return Ok(Outcome::Detached(signal_status(signal)));
+                    }
+                }
+                (Some(Notice::Stop(StopRequest { signal, .. })), _) => {
+                    stopping.handle_order(signal, signal_status(signal))?
+                }
                 (Some(Notice::ReaderGone), _) => stopping.handle_reader_gone()?,
-                (Some(Notice::Escape(Escape::Stop)), _) => stopping.handle_signal(SIGTERM, 0)?,
+                (Some(Notice::Escape(Escape::Stop)), _) => stopping.handle_order(SIGTERM, 0)?,
                 (Some(Notice::Escape(Escape::Detach)), _) => return Ok(Outcome::Detached(0)),
                 (Some(Notice::Failed(error @ Error::StoppedElsewhere)), _) => {
                     say(error);
@@ -367,6 +374,7 @@ impl Client {
             }
             streams.tell_remarks();
             StopRequest::pending(&state).map_or(Ok(()), |request| stopping.handle_request(request))?;
+            stopping.release_signal()?;
             if let Some(status) = stopping.poll() {
                 return Ok(Outcome::Stopped(status));
             }
@@ -435,6 +443,9 @@ impl Client {
 }
 
 fn halted_early(log: &Path) -> Error {
+    if let Some(most) = kernel_log::usable_vcpus_in(log) {
+        return Error::KernelDropsVcpus(most);
+    }
     match kernel_log::panic_in(log) {
         Some(quote) => Error::Panicked { quote, log: log.to_owned() },
         None => Error::HaltedEarly(log.to_owned()),

@@ -4,11 +4,10 @@ use spanvm_control::key_file;
 use spanvm_disk::Stamp;
 use spanvm_units::ViewId;
 
-use crate::generation::{self, Generation};
 use crate::report::Survey;
 use crate::snapshot::Snapshot;
 use crate::state::{Run, Stage};
-use crate::{Error, StateFolder, local, replicas};
+use crate::{Error, StateFolder, generation, local, replicas};
 
 /// Returns the run as it truly stands.
 pub(crate) fn catch_up(state: &StateFolder, run: Run) -> Result<Run, Error> {
@@ -39,10 +38,11 @@ pub(crate) fn check_is_no_copy(state: &StateFolder, run: &Run) -> Result<(), Err
     check_generation(run, replicas::holdings(state, run).newest_view())
 }
 
-/// Refuses folders that know of no view after `newest`, if the run's `--disk` does.
+/// Refuses folders that know of no view after `newest`, if a generation outside them does.
 pub(crate) fn check_generation(run: &Run, newest: ViewId) -> Result<(), Error> {
-    let Some(record) = run.disk.as_deref().map(generation::beside) else { return Ok(()) };
-    if Generation::read(&record, run.id)?.view > newest { Err(Error::LeftBehind { record }) } else { Ok(()) }
+    let later =
+        generation::outside(run.id, run.disk.as_deref())?.into_iter().find(|(_, it)| it.view > newest);
+    later.map_or(Ok(()), |(record, _)| Err(Error::LeftBehind { record }))
 }
 
 /// In a copy of a local run's folder the nodes' locks are free, as if they had died, and their replicas are old.

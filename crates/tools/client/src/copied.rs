@@ -2,6 +2,7 @@
 //!
 //! No tool that copies a file can give the copy its time of change. So each client makes an empty file, the *stamp*, and records
 //! that time. If the next client finds another, it puts every stream in doubt, until that stream has proof or has been refused.
+//! A rollback of the whole file system keeps that time, and shows in the count of a stream's [steps](crate::steps) instead.
 
 use std::fs::{self, File};
 use std::io;
@@ -10,12 +11,15 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use spanvm_control::folder::{load_json, save_json_durably};
+use spanvm_disk::RunId;
 use spanvm_job::if_present;
 
 use crate::outlet::{beside, sync_folder_of};
+use crate::steps::Steps;
 
 const STAMP_RECORD: &str = "stamp.json";
-const RECORDS: [&str; 5] = ["stdin.json", "stdout.offset", "stderr.offset", "stdout.shown", "stderr.shown"];
+pub(crate) const RECORDS: [&str; 5] =
+    ["stdin.json", "stdout.offset", "stderr.offset", "stdout.shown", "stderr.shown"];
 
 #[derive(PartialEq, Serialize, Deserialize)]
 struct Stamp {
@@ -23,8 +27,11 @@ struct Stamp {
     changed: (i64, i64),
 }
 
-/// Puts the streams in doubt if their folder is a copy, and makes a new stamp.
-pub(crate) fn check(streams: &Path) -> io::Result<()> {
+/// Puts the streams in doubt if their folder is a copy or has been rolled back, and makes a new stamp.
+pub(crate) fn check(streams: &Path, run: RunId) -> io::Result<()> {
+    for record in RECORDS.map(|name| streams.join(name)) {
+        Steps::open(&record, run)?.catch_up(|| put_in_doubt(&record))?;
+    }
     let path = |number| streams.join(format!("stamp-{number:x}"));
     let read = |number| {
         fs::metadata(path(number)).map(|it| Stamp { number, changed: (it.ctime(), it.ctime_nsec()) })

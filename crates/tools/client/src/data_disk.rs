@@ -98,7 +98,8 @@ pub(crate) fn write_back(
     }
     export.finish()?;
     // The disk is saved even if this fails, and its new content keeps an older copy from replacing it.
-    let _ = Generation { view: recovered.synced.view, confirmed: recovered.synced }.note(state, run);
+    let _ = Generation { view: recovered.synced.view, confirmed: recovered.synced, is_original: false }
+        .note(state, run);
     Ok(recovered)
 }
 

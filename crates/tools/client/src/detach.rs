@@ -11,12 +11,14 @@ use std::process::Command;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use signal_hook::consts::{SIGHUP, SIGTERM};
 use spanvm_control::folder;
 use spanvm_job::JobError;
 
 use crate::attend::{become_client, heed_signals};
 use crate::logs::Tail;
 use crate::outlet::{Kind, Outlet};
+use crate::shutdown::HeldSignal;
 use crate::state::Stage;
 use crate::stop::StopRequest;
 use crate::stopping::{Insistence, signal_status};
@@ -83,7 +85,8 @@ pub(crate) fn attach(state: &StateFolder) -> Result<u8, Error> {
         folder::lock(&state.streams().join("attach.lock")).map_err(Error::file("write in", state.path()))?;
     let _lock = lock.ok_or_else(|| Error::ClientAttached(state.path().to_owned()))?;
     let (mut signals, mut insistence) = (heed_signals()?, Insistence::default());
-    match state.run()?.stage {
+    let run = state.run()?;
+    match run.stage {
         Stage::Suspended => return Err(Error::Suspended(state.path().to_owned())),
         Stage::Ended => {}
         _ => start_background_client(state)?,
@@ -92,12 +95,20 @@ pub(crate) fn attach(state: &StateFolder) -> Result<u8, Error> {
     let outlets = open_outlets(state, Kind::Job, |name| state.streams().join(format!("{name}.shown")))?;
     let follow = |(name, outlet): (_, Outlet)| Ok((Tail::follow(state, name, outlet.offset())?, outlet));
     let mut outputs = STREAMS.into_iter().zip(outlets).map(follow).collect::<Result<Vec<_>, Error>>()?;
+    let mut held: Option<HeldSignal> = None;
     loop {
         for signal in signals.pending() {
-            if signal == signal_hook::consts::SIGHUP {
+            let force = insistence.handle_signal();
+            if signal == SIGHUP || force && held.as_ref().is_some_and(HeldSignal::is_shutdown) {
                 return Ok(signal_status(signal));
             }
-            StopRequest { signal, force: insistence.handle_signal() }.post(state)?;
+            held = if force { None } else { held.or_else(|| HeldSignal::hold(signal, state, &run)) };
+            if held.is_none() {
+                StopRequest { signal, force }.post(state)?;
+            }
+        }
+        if held.take_if(|held| held.is_due()).is_some() {
+            StopRequest { signal: SIGTERM, force: false }.post(state)?;
         }
         let is_last_look = !has_background_client(state);
         let mut has_news = false;

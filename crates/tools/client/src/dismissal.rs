@@ -57,7 +57,12 @@ impl<'a> Dismissal<'a> {
 
     /// Whether any node says that it is a member.
     pub fn has_member(&self) -> bool {
-        self.nodes().any(|(_, node)| node.guest(self.run).is_some())
+        self.members().next().is_some()
+    }
+
+    /// The nodes that say so.
+    pub fn members(&self) -> impl Iterator<Item = (SocketAddr, &Description)> {
+        self.nodes().filter(|(_, node)| node.guest(self.run).is_some())
     }
 
     /// The error for a node that has the key and speaks another protocol, if there is one.

@@ -12,6 +12,7 @@ use spanvm_disk::Unchecked;
 use crate::dismissal::{Dismissal, TOO_FEW};
 use crate::local::LocalNodes;
 use crate::report::Survey;
+use crate::rescue::rescue;
 use crate::state::{Run, Stage};
 use crate::stop::StopRequest;
 use crate::watch::events::{self, Event};
@@ -91,7 +92,8 @@ pub(crate) fn fail(state: &StateFolder, nodes: &mut LocalNodes, error: Error) ->
         Ok(run) if conclude(state, &run).is_ok() && run.temporary => {
             say(format_args!("the logs are in {path}"))
         }
-        _ => {}
+        Ok(_) => {}
+        Err(error) => say(error),
     }
     if state.run().is_ok_and(|run| run.holds_results) {
         return Err(error.with_advice(remains::advice(state)));
@@ -140,12 +142,18 @@ pub(crate) fn stop_nodes(
     let is_under_way = matches!(run.stage, Stage::Started | Stage::Suspended);
     let noted = if is_under_way { state.enter_stage(Stage::Ending(status)) } else { Ok(()) };
     let elsewhere = replicas::remote_nodes(state, &run);
+    // After an error the guest runs on, and the folder must say so.
+    let take_back = |_: &Error| drop(state.save_run(&run));
     if run.is_local() {
+        // A local node whose folder has gone counts as being elsewhere.
+        if let Some(Ok(keys)) = (!elsewhere.is_empty()).then(|| load_keys(&run.keys)) {
+            let dismissal = Dismissal::prepare(elsewhere.clone(), &keys, run.id, &state.roster());
+            rescue(state, &run, &keys, &dismissal, grounds).inspect_err(take_back)?;
+        }
         nodes.kill();
     }
     if !elsewhere.is_empty() {
-        // Then the guest runs on, and the folder must say so.
-        dismiss_all(state, &run, elsewhere, grounds).inspect_err(|_| drop(state.save_run(&run)))?;
+        dismiss_all(state, &run, elsewhere, grounds).inspect_err(take_back)?;
     }
     noted.map(|()| run)
 }
@@ -171,6 +179,9 @@ fn dismiss_all(
     let doubt = Error::InDoubt(state.path().to_owned());
     if !is_certain && !dismissal.is_enough() {
         return Err(dismissal.into_other_build().unwrap_or(doubt));
+    }
+    if !run.is_local() {
+        rescue(state, run, &keys, &dismissal, grounds)?;
     }
     match dismissal.carry_out(run.is_lost, run.stage == Stage::Started) {
         false if !is_certain => return Err(doubt),

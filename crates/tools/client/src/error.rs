@@ -93,6 +93,10 @@ pub enum Error {
         "the guest has gone on since these folders were copied or backed up, as {} shows: use those in which it last ran, and free these with `spanvm rm`; if those are gone, `spanvm recover-disk --stale --to FILE` saves this older disk", .record.display()
     )]
     LeftBehind { record: PathBuf },
+    #[error(
+        "the state folder is a copy, and nothing here shows that the guest has not gone on since it was made: if it is no backup, and the guest has not been resumed elsewhere, give --moved"
+    )]
+    MayBeBackup,
     #[error("{} is there already, and --stale replaces nothing: name a new file, or for `cp` a new or empty folder", .0.display())]
     StaleOverExisting(PathBuf),
     #[error("there is no folder of this user's to keep the run's state in: name one with --state")]

@@ -1,7 +1,7 @@
 //! Gathering all that could show a copy of the disks to be the newest, or to be stale.
 //!
 //! Each copy says where its run began. So whichever folders are read, the run's first state folder is heard too if it is
-//! still there, with its nodes, and so is the generation beside its `--disk`.
+//! still there, with its nodes, and so are the generations outside it.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -51,13 +51,19 @@ pub(crate) struct Origin {
     state: Option<PathBuf>,
     /// The `--disk` file, and what it held.
     pub disk: Option<(PathBuf, Digest)>,
+    #[serde(default)]
+    is_witnessed: bool,
 }
 
 impl Origin {
     pub fn note(state: &StateFolder, run: &Run) -> String {
         let state = state.path().to_str().map(PathBuf::from);
-        serde_json::to_string(&Self { state, disk: run.disk.clone().zip(run.disk_digest) })
-            .expect("the run's record has the disk's path as text")
+        serde_json::to_string(&Self {
+            state,
+            disk: run.disk.clone().zip(run.disk_digest),
+            is_witnessed: run.is_witnessed,
+        })
+        .expect("the run's record has the disk's path as text")
     }
 
     pub fn of(catalog: &Catalog) -> Self {
@@ -80,8 +86,9 @@ pub(crate) fn hear_the_rest(
     heard: Option<&StateFolder>,
 ) -> Result<(), Error> {
     let origin = Origin::of(catalog);
-    if let Some((disk, _)) = &origin.disk {
-        add_generation(evidence, Generation::read(&generation::beside(disk), catalog.run)?);
+    evidence.needs_original = origin.is_witnessed;
+    for (_, generation) in generation::outside(catalog.run, origin.disk.as_ref().map(|(disk, _)| &**disk))? {
+        add_generation(evidence, generation);
     }
     let mut heard = Vec::from_iter(heard.map(|state| resolve(state.path()).ok()));
     for place in places.into_iter().chain(origin.state) {
@@ -101,7 +108,8 @@ pub(crate) fn hear_the_rest(
     Ok(())
 }
 
-fn add_generation(evidence: &mut Evidence, Generation { view, confirmed }: Generation) {
+fn add_generation(evidence: &mut Evidence, Generation { view, confirmed, is_original }: Generation) {
+    evidence.has_original |= is_original;
     let furthest = &mut evidence.holdings.furthest;
     furthest.confirmed = furthest.confirmed.max(confirmed);
     evidence.reached_view = evidence.reached_view.max(view);

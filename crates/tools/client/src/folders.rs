@@ -8,7 +8,7 @@ use std::thread;
 
 use spanvm_control::Roster;
 use spanvm_control::folder::{NodeFolder, load_json, save_json_durably};
-use spanvm_disk::{Export, Holdings, Recovered, RunId, find_run, recover};
+use spanvm_disk::{Export, Holdings, Recovered, RunId, Target, find_run, recover};
 use spanvm_job::resolve;
 
 use crate::data_disk::{claim_disk, would_undo_writes};
@@ -67,7 +67,12 @@ impl Folders {
     }
 
     /// Replaces `target` by the disk with a serial.
-    pub(crate) fn export(&self, serial: &str, target: &Path, leniency: Leniency) -> Result<Recovered, Error> {
+    pub(crate) fn export<'a>(
+        &self,
+        serial: &str,
+        target: impl Into<Target<'a>>,
+        leniency: Leniency,
+    ) -> Result<Recovered, Error> {
         let catalog = find_run(&self.paths, self.run, serial)?;
         let evidence = leniency.evidence(|evidence| {
             self.hear_marks(catalog.run, &mut evidence.holdings)?;

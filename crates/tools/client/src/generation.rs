@@ -1,11 +1,14 @@
 //! How far a run is known to have got. A backup or a copy of its folders cannot know that it is one, and this exposes it.
 //!
-//! The generation is kept in the state folder, and beside the `--disk` file, where it outlives the run. Each file is one sector,
+//! The generation is kept in the state folder, in its [witnesses](crate::witness), and beside the `--disk` file. Each file is one sector,
 //! which is written over, so a loss of power or a full disk leaves it whole. A generation only grows.
+//!
+//! These files can be in a backup too. So only an *original* one shows that the run has got no further: the very file that a client
+//! wrote while the guest ran. A file names its own inode, and no tool that puts its time of modification back can do so with its time of change.
 
-use std::fs::{self, File};
-use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, SyncSender};
 use std::thread;
@@ -17,24 +20,28 @@ use spanvm_disk::{FlushNumber, RunId};
 use spanvm_job::if_present;
 use spanvm_units::ViewId;
 
+use crate::outlet::{FileId, identify};
 use crate::state::Run;
-use crate::{Error, StateFolder};
+use crate::{Error, StateFolder, witness};
 
 const SECTOR_BYTES: usize = 512;
 /// So many runs of one `--disk` fit in a sector.
-const MOST_RUNS: usize = 5;
+const MOST_RUNS: usize = 4;
+const NAME: &str = "generation";
 
 /// Held by whichever thread reads or writes one of the files.
 static FILES: Mutex<()> = Mutex::new(());
 
-/// A file's content, the latest run first.
-type Entries = Vec<(RunId, ViewId, FlushNumber)>;
+/// A file's generations, the latest run first.
+type Entries = Vec<(RunId, ViewId, FlushNumber, bool)>;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Generation {
     pub view: ViewId,
     /// A copy that has not got as far lacks confirmed writes.
     pub confirmed: FlushNumber,
+    /// Whether it comes from the running guest, or from an original file.
+    pub is_original: bool,
 }
 
 /// The file for the generations of a `--disk`.
@@ -42,52 +49,85 @@ pub(crate) fn beside(disk: &Path) -> PathBuf {
     disk.with_file_name(format!(".{}.generation", disk.file_name().unwrap_or_default().display()))
 }
 
-fn files(state: &StateFolder, run: &Run) -> impl Iterator<Item = PathBuf> + use<> {
-    run.disk.as_deref().map(beside).into_iter().chain([state.streams().join("generation")])
+/// The files whose errors count.
+fn own_files(state: &StateFolder, run: &Run) -> impl Iterator<Item = PathBuf> + use<> {
+    run.disk.as_deref().map(beside).into_iter().chain([state.streams().join(NAME)])
+}
+
+fn witnesses_files(run: RunId) -> impl Iterator<Item = PathBuf> {
+    witness::folders(run).map(|folder| folder.join(NAME))
+}
+
+/// What each of a run's files outside its state folder says.
+pub(crate) fn outside(run: RunId, disk: Option<&Path>) -> Result<Vec<(PathBuf, Generation)>, Error> {
+    let read = |path: PathBuf| Generation::read(&path, run).map(|generation| (path, generation));
+    let witnesses = witnesses_files(run).map(read).filter(Result::is_ok);
+    disk.map(beside).map(read).into_iter().chain(witnesses).collect()
 }
 
 /// Makes a run's files, if they are not there. Nothing else does, so a late note cannot get in the way of a folder's removal.
 pub(crate) fn create_files(state: &StateFolder, run: &Run) -> Result<(), Error> {
-    files(state, run)
+    if run.is_witnessed {
+        witness::create(run.id);
+        witnesses_files(run.id).for_each(|path| _ = open(&path, true));
+    }
+    own_files(state, run)
         .try_for_each(|path| if_present(open(&path, true)).map(drop).map_err(Error::file("write", &path)))
 }
 
 impl Generation {
+    /// That of a run that has yet to start.
+    pub const FIRST: Self = Self::of_view(ViewId(0), true);
+
+    pub const fn of_view(view: ViewId, is_original: bool) -> Self {
+        Self { view, confirmed: FlushNumber { view: ViewId(0), count: 0 }, is_original }
+    }
+
+    /// What all of a run's files say together.
     pub fn of(state: &StateFolder, run: &Run) -> Result<Self, Error> {
-        files(state, run).try_fold(Self::default(), |all, path| Ok(all.merge(Self::read(&path, run.id)?)))
+        let own = Self::read(&state.streams().join(NAME), run.id)?;
+        Ok(outside(run.id, run.disk.as_deref())?.into_iter().fold(own, |all, (_, it)| all.merge(it)))
     }
 
     /// A file that is missing, or does not name the run, tells nothing.
-    pub fn read(path: &Path, run: RunId) -> Result<Self, Error> {
+    fn read(path: &Path, run: RunId) -> Result<Self, Error> {
         let _alone = FILES.lock();
         Ok(Self::among(&load(path).map_err(Error::file("read", path))?, run))
     }
 
-    /// Durably raises the run's generation to this. A file that fails does not keep the other from it.
+    /// Durably raises the run's generation to this. A file that fails does not keep the others from it.
     pub fn note(self, state: &StateFolder, run: &Run) -> Result<(), Error> {
-        let note = |path: PathBuf| self.note_in(&path, run.id).map_err(Error::file("write", &path));
-        Vec::from_iter(files(state, run).map(note)).into_iter().collect()
+        let note = |path: PathBuf| self.note_in(&path, run.id, true).map_err(Error::file("write", &path));
+        let outcomes = Vec::from_iter(own_files(state, run).map(note));
+        witnesses_files(run.id).for_each(|path| _ = self.note_in(&path, run.id, self != Self::FIRST));
+        outcomes.into_iter().collect()
     }
 
-    fn note_in(self, path: &Path, run: RunId) -> io::Result<()> {
+    fn note_in(self, path: &Path, run: RunId, syncs: bool) -> io::Result<()> {
         let Some(file) = if_present(open(path, false))? else { return Ok(()) };
         let alone = FILES.lock();
         let entries = load(path).unwrap_or_default();
-        let Self { view, confirmed } = self.merge(Self::among(&entries, run));
+        let Self { view, confirmed, is_original } = self.merge(Self::among(&entries, run));
         let others = entries.into_iter().filter(|&(other, ..)| other != run);
-        let entries = Entries::from_iter([(run, view, confirmed)].into_iter().chain(others).take(MOST_RUNS));
-        file.write_all_at(format!("{:SECTOR_BYTES$}", serde_json::to_string(&entries)?).as_bytes(), 0)?;
+        let entries = [(run, view, confirmed, is_original)].into_iter().chain(others).take(MOST_RUNS);
+        let content = serde_json::to_string(&(identify(&file)?, Entries::from_iter(entries)))?;
+        file.write_all_at(format!("{content:SECTOR_BYTES$}").as_bytes(), 0)?;
         drop(alone);
-        file.sync_all()
+        if syncs { file.sync_all() } else { Ok(()) }
     }
 
     fn among(entries: &Entries, run: RunId) -> Self {
         let own = entries.iter().find(|&&(its_run, ..)| its_run == run);
-        own.map(|&(_, view, confirmed)| Self { view, confirmed }).unwrap_or_default()
+        own.map(|&(_, view, confirmed, is_original)| Self { view, confirmed, is_original })
+            .unwrap_or_default()
     }
 
     pub fn merge(self, other: Self) -> Self {
-        Self { view: self.view.max(other.view), confirmed: self.confirmed.max(other.confirmed) }
+        Self {
+            view: self.view.max(other.view),
+            confirmed: self.confirmed.max(other.confirmed),
+            is_original: self.is_original || other.is_original,
+        }
     }
 }
 
@@ -98,8 +138,18 @@ fn open(path: &Path, creates: bool) -> io::Result<File> {
 
 /// A file that has never been synced is empty, or all zeros.
 fn load(path: &Path) -> io::Result<Entries> {
-    let bytes = if_present(fs::read(path))?.filter(|bytes| bytes.iter().any(|&byte| byte != 0));
-    Ok(bytes.map(|bytes| serde_json::from_slice(&bytes)).transpose()?.unwrap_or_default())
+    let Some(mut file) = if_present(File::open(path))? else { return Ok(Entries::new()) };
+    let mut bytes = Vec::new();
+    file.read_to_end(&mut bytes)?;
+    if bytes.iter().all(|&byte| byte == 0) {
+        return Ok(Entries::new());
+    }
+    let ((id, mut entries), about): ((FileId, Entries), _) =
+        (serde_json::from_slice(&bytes)?, file.metadata()?);
+    if id != identify(&file)? || (about.mtime(), about.mtime_nsec()) != (about.ctime(), about.ctime_nsec()) {
+        entries.iter_mut().for_each(|(.., is_original)| *is_original = false);
+    }
+    Ok(entries)
 }
 
 /// Notes the generation of a guest that runs. It has a thread of its own, so that no output waits for a disk.
@@ -110,6 +160,8 @@ pub(crate) struct Recorder {
 
 impl Recorder {
     pub fn start(state: &StateFolder, run: &Run) -> Self {
+        // This may be another machine than the last client's.
+        let _ = create_files(state, run);
         let ((sender, generations), state, run) =
             (mpsc::sync_channel::<Generation>(1), state.clone(), run.clone());
         // A note that fails leaves an older generation, which is still true.
@@ -118,7 +170,11 @@ impl Recorder {
     }
 
     pub fn handle_status(&mut self, status: &GuestStatus) {
-        let now = self.sent.merge(Generation { view: status.roster.view, confirmed: status.confirmed });
+        let now = self.sent.merge(Generation {
+            view: status.roster.view,
+            confirmed: status.confirmed,
+            is_original: true,
+        });
         if now != self.sent && self.sender.try_send(now).is_ok() {
             self.sent = now;
         }

@@ -93,10 +93,21 @@ fn vcpu_limit_in(line: &str) -> Option<usize> {
 
 /// The reason that the kernel gave, if the log ends with a panic.
 pub(crate) fn panic_in(log: &Path) -> Option<String> {
+    find_at_end(log, "Kernel panic - ")
+}
+
+/// How many vCPUs the kernel can use, if guest/linux/initramfs/init.c has refused it for that.
+pub(crate) fn usable_vcpus_in(log: &Path) -> Option<usize> {
+    const ADVICE: &str = "of its vCPUs: give --cpus ";
+    find_at_end(log, ADVICE)?.strip_prefix(ADVICE)?.split(' ').next()?.parse().ok()
+}
+
+/// Some text near the log's end, with the rest of its line.
+fn find_at_end(log: &Path, text: &str) -> Option<String> {
     let (mut file, mut tail) = (File::open(log).ok()?, Vec::new());
     file.seek(SeekFrom::Start(file.metadata().ok()?.len().saturating_sub(TAIL_BYTES))).ok()?;
     file.read_to_end(&mut tail).ok()?;
     let mut lines =
         tail.split(|&byte| byte == b'\n').map(|line| printable(&line[..line.len().min(MOST_LINE_BYTES)]));
-    lines.find_map(|line| Some(line[line.find("Kernel panic - ")?..].trim_end().to_owned()))
+    lines.find_map(|line| Some(line[line.find(text)?..].trim_end().to_owned()))
 }

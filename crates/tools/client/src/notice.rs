@@ -4,11 +4,14 @@ use std::sync::mpsc::{self, Receiver, Sender};
 
 use crate::Error;
 use crate::launch::Loaded;
+use crate::stop::StopRequest;
 use crate::terminal::Escape;
 
 pub(crate) enum Notice {
     Loaded(Loaded),
     Signal(i32),
+    /// This client is `spanvm stop`.
+    Stop(StopRequest),
     Escape(Escape),
     /// The job has ended, or the guest has halted, with this exit status.
     Finished(u8),

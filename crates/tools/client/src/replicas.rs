@@ -6,12 +6,12 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use spanvm_control::{CallError, Connection, Reply, Request, Roster};
 use spanvm_disk::{
-    Error as DiskError, Holdings, Recovered, RunId, Seal, Sink, Source, ViewRecord, recover_from,
+    Error as DiskError, Holdings, Recovered, RunId, Seal, Sink, Source, Target, ViewRecord, recover_from,
 };
 use spanvm_transport::Keys;
 
@@ -21,14 +21,14 @@ use crate::state::{Run, Stage};
 use crate::{Error, StateFolder, load_keys, say};
 
 const PATIENCE: Duration = Duration::from_secs(3);
-const READING_PATIENCE: Duration = Duration::from_secs(120);
+pub(crate) const READING_PATIENCE: Duration = Duration::from_secs(120);
 
 /// Replaces `target` by the disk with a serial, as the replicas that have got furthest hold it.
-pub(crate) fn export(
+pub(crate) fn export<'a>(
     state: &StateFolder,
     run: &Run,
     serial: &str,
-    target: &Path,
+    target: impl Into<Target<'a>>,
     leniency: Leniency,
 ) -> Result<Recovered, Error> {
     let keys = load_keys(&run.keys)?;
@@ -54,11 +54,10 @@ pub(crate) fn holdings(state: &StateFolder, run: &Run) -> Holdings {
 
 /// The run's local folders, and those of its other nodes that answer.
 fn sources<'a>(state: &StateFolder, run: &Run, keys: Option<&'a Keys>) -> Vec<(Holdings, Place<'a>)> {
-    let folders = if run.is_local() { state.nodes() } else { Vec::new() };
     let mut sources = Vec::new();
-    for folder in folders {
-        match Holdings::of(&folder.0, run.id) {
-            Ok(holdings) => sources.push((holdings, Place::Folder(folder.0))),
+    for folder in own_folders(state, run) {
+        match Holdings::of(&folder, run.id) {
+            Ok(holdings) => sources.push((holdings, Place::Folder(folder))),
             Err(error) => say(error),
         }
     }
@@ -69,6 +68,12 @@ fn sources<'a>(state: &StateFolder, run: &Run, keys: Option<&'a Keys>) -> Vec<(H
     sources
 }
 
+/// The folders in the state folder that may have a copy.
+fn own_folders(state: &StateFolder, run: &Run) -> impl Iterator<Item = PathBuf> {
+    let nodes = if run.is_local() { state.nodes() } else { Vec::new() };
+    nodes.into_iter().map(|node| node.0).chain([state.rescued()])
+}
+
 pub(crate) fn tell(recovered: Recovered) -> Recovered {
     recovered.warnings.iter().for_each(say);
     recovered
@@ -76,8 +81,8 @@ pub(crate) fn tell(recovered: Recovered) -> Recovered {
 
 /// Frees the room that a run's replicas take. One that is missed only wastes that room.
 pub(crate) fn discard(state: &StateFolder, run: &Run) {
-    for folder in state.nodes().iter().filter(|_| run.is_local()) {
-        spanvm_disk::discard(&folder.0, run.id).unwrap_or_else(say);
+    for folder in own_folders(state, run) {
+        spanvm_disk::discard(&folder, run.id).unwrap_or_else(say);
     }
     if let Ok(keys) = load_keys(&run.keys) {
         let discard = |address| Connection::open(address, &keys, PATIENCE)?.order(&Request::Discard(run.id));

@@ -461,6 +461,7 @@ mod tests {
                 past: Vec::new(),
                 stopped: Vec::new(),
                 is_stopping: false,
+                lacks_files: false,
                 is_resigned: false,
                 usage: Usage::default(),
             };

@@ -37,10 +37,12 @@ const INTERVAL: Duration = Duration::from_millis(100);
 /// Goes on from a guest's snapshot, unless the guest runs already, and then does what [`attach`] does.
 ///
 /// `cluster` has the addresses of the nodes that have the folders now and the folder with their keys, if those have changed.
+/// `was_moved` is the user's word that folders which are copies are the newest all the same.
 pub fn resume(
     state: &StateFolder,
     cluster: Option<(Vec<SocketAddr>, PathBuf)>,
     other_stdin: OtherStdin,
+    was_moved: bool,
 ) -> Result<u8, Error> {
     allow_many_files();
     if !RESUMABLE_VERSIONS.contains(&state.run()?.version) {
@@ -62,6 +64,9 @@ pub fn resume(
         }
         let _disk = run.disk.as_deref().map(claim_disk).transpose()?;
         check_generation(&run, snapshot.last_view)?;
+        if run.is_witnessed && !was_moved && !Generation::of(state, &run)?.is_original {
+            return Err(Error::MayBeBackup);
+        }
         generation::create_files(state, &run)?;
         let mut nodes = LocalNodes::of(state);
         restore(state, &run, &mut nodes, &snapshot).inspect_err(|_| nodes.kill())?;
@@ -125,7 +130,7 @@ fn restore(state: &StateFolder, run: &Run, nodes: &mut LocalNodes, snapshot: &Sn
     let view = view_after_suspension(held.clone(), lost).expect("the guest can do without that member");
     snapshot.note(state)?;
     state.save_roster(&Roster::from(&*view))?;
-    Generation { view: view.id, ..Generation::default() }.note(state, run)?;
+    Generation::of_view(view.id, true).note(state, run)?;
     state.save_run(&Run { stage: Stage::Started, version: VERSION, ..run.clone() })?;
     events::record(state, &Event::Resumed);
     // A node that fails from here on is the guest's affair: it is a member that has gone silent.

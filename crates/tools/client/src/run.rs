@@ -20,6 +20,7 @@ use crate::attend::{Client, heed_signals};
 use crate::backup::catch_up;
 use crate::data_disk::{Digest, claim_disk};
 use crate::follower::Follower;
+use crate::generation::{self, Generation};
 use crate::launch::Launch;
 use crate::machine::Machine;
 use crate::protected::Protected;
@@ -147,8 +148,9 @@ fn set_up(
         fs::remove_dir(&streams).map_err(Error::file("use", &streams))?;
     }
     folder::create_private(&streams).map_err(Error::file("make", &streams))?;
+    generation::create_files(&client.state, run)?;
+    Generation::FIRST.note(&client.state, run)?;
     crate::streams::check_for_copy(&client.state)?;
-    crate::generation::create_files(&client.state, run)?;
     if run.is_local() {
         folder::create_private(&run.keys).map_err(Error::file("keep the key in", &run.keys))?;
         load_keys(&run.keys).map(drop).or_else(|_| keygen(&run.keys))?;
@@ -273,6 +275,7 @@ impl RunOptions {
             temporary: self.state.is_none(),
             is_lost: false,
             last_view: None,
+            is_witnessed: true,
         })
     }
 }

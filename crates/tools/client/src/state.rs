@@ -85,6 +85,9 @@ pub(crate) struct Run {
     /// The view in which a client saw the guest end, if one did. Any replica of that view has every write.
     #[serde(default)]
     pub last_view: Option<ViewId>,
+    /// Whether it has had a generation and witnesses from its start, as no run of format version 1 has.
+    #[serde(default)]
+    pub is_witnessed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -334,6 +337,11 @@ impl StateFolder {
         self.path.join("streams")
     }
 
+    /// Where a copy of the disks goes that has been [rescued](crate::rescue).
+    pub(crate) fn rescued(&self) -> PathBuf {
+        self.streams().join("rescued")
+    }
+
     /// What a guest with no job is sent, if anything.
     pub(crate) fn setup(&self) -> PathBuf {
         self.streams().join("setup")
@@ -420,13 +428,17 @@ fn remove_or_mark(folder: &Path) -> io::Result<()> {
     }
 }
 
+/// `$XDG_STATE_HOME`, or its default.
+pub(crate) fn state_home() -> Option<PathBuf> {
+    let given = env::var_os("XDG_STATE_HOME").filter(|path| !path.is_empty()).map(PathBuf::from);
+    given.or_else(|| Some(env::home_dir()?.join(".local/state")))
+}
+
 /// Where folders go that the user did not name. A replica should outlive a reboot, so `/tmp` comes last.
 pub(crate) fn temporary_homes() -> impl Iterator<Item = PathBuf> {
-    let state_home = env::var_os("XDG_STATE_HOME").filter(|path| !path.is_empty()).map(PathBuf::from);
-    let state_home = state_home.or_else(|| Some(env::home_dir()?.join(".local/state")));
     let user = rustix::process::getuid().as_raw();
     // Whoever made that folder first could put a run of their own in it.
     let is_anothers = |path: &PathBuf| fs::symlink_metadata(path).is_ok_and(|folder| folder.uid() != user);
     let fallback = Some(env::temp_dir().join(format!("spanvm-{user}"))).filter(|path| !is_anothers(path));
-    state_home.map(|home| home.join("spanvm")).into_iter().chain(fallback)
+    state_home().map(|home| home.join("spanvm")).into_iter().chain(fallback)
 }

@@ -7,7 +7,7 @@ use std::fs::{self, File};
 use std::io::{self, IsTerminal, Seek, SeekFrom};
 use std::os::fd::AsFd;
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{FsWord, fstatfs};
@@ -135,6 +135,11 @@ impl Stdin {
         }
         copied::end_doubt(&stdin.path).map_err(Error::file("write", &stdin.path))?;
         Ok(Some(stdin))
+    }
+
+    /// Where its record is.
+    pub fn path(&self) -> &Path {
+        &self.path
     }
 
     /// Finds the next byte. The folder knows of `taken` bytes, and is an old one if the guest has `committed` more.

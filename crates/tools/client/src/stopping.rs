@@ -2,16 +2,17 @@
 //!
 //! The first signal goes to the command, and the job then ends as any other does: disks synced, results sent. A guest
 //! with a shell and a `--disk` is asked to power off. The power is cut only if the user insists with a second signal, if
-//! there is nothing to save or nobody to tell, or if the guest is frozen.
+//! there is nothing to save or nobody to tell, or if the guest is frozen. A SIGTERM is first [held back](crate::shutdown).
 
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use signal_hook::consts::SIGPIPE;
+use signal_hook::consts::{SIGPIPE, SIGTERM};
 use spanvm_control::GuestState;
 
 use crate::report::Survey;
+use crate::shutdown::HeldSignal;
 use crate::state::Run;
 use crate::stop::StopRequest;
 use crate::streams::Streams;
@@ -42,6 +43,7 @@ pub(crate) struct Stopping<'a> {
     has_explained: bool,
     has_dropped_output: bool,
     is_forced: bool,
+    held: Option<HeldSignal>,
 }
 
 /// Tells the user's second signal from their first.
@@ -72,11 +74,25 @@ impl<'a> Stopping<'a> {
             has_explained,
             has_dropped_output,
             is_forced,
+            held: None,
         }
     }
 
-    /// `status` is what the run exits with, if the command has none to give.
-    pub fn handle_signal(&mut self, signal: i32, status: u8) -> Result<(), Error> {
+    /// Says whether the client is to leave the guest as it is, to the nodes that are suspending it.
+    pub fn handle_signal(&mut self, signal: i32) -> Result<bool, Error> {
+        let insists = self.insistence.handle_signal();
+        if self.status.is_none() && self.held.is_none() {
+            self.held = HeldSignal::hold(signal, self.state, self.run);
+        }
+        if self.held.as_ref().is_some_and(|held| !insists || held.is_shutdown()) {
+            return Ok(insists);
+        }
+        self.is_forced |= insists;
+        self.begin(signal, signal_status(signal)).map(|()| false)
+    }
+
+    /// The user wants the guest ended. `status` is what the run exits with, if the command has none to give.
+    pub fn handle_order(&mut self, signal: i32, status: u8) -> Result<(), Error> {
         self.is_forced |= self.insistence.handle_signal();
         self.begin(signal, status)
     }
@@ -93,7 +109,13 @@ impl<'a> Stopping<'a> {
 
     /// The status to exit with, if a stop has begun and the power is cut.
     pub fn status_if_cut_short(&self) -> Option<u8> {
-        self.status
+        self.status.or(self.held.as_ref().map(|_| signal_status(SIGTERM)))
+    }
+
+    /// Passes on a signal that has been held back for long enough.
+    pub fn release_signal(&mut self) -> Result<(), Error> {
+        let due = self.held.take_if(|held| held.is_due());
+        due.map_or(Ok(()), |_| self.begin(SIGTERM, signal_status(SIGTERM)))
     }
 
     /// The status to exit with, once there is no point in waiting for the guest.
@@ -140,6 +162,8 @@ impl<'a> Stopping<'a> {
     fn begin(&mut self, signal: i32, status: u8) -> Result<(), Error> {
         if self.status.is_some() {
             return Ok(());
+        } else if self.held.take().is_some() {
+            return self.begin(SIGTERM, signal_status(SIGTERM));
         }
         self.status = Some(status);
         if !self.run.has_job && self.run.has_image() && self.run.disk.is_some() {

@@ -12,7 +12,7 @@
 use std::fs::File;
 use std::io::{self, IsTerminal};
 use std::os::fd::AsFd;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, OnceLock};
@@ -30,6 +30,7 @@ use crate::kernel_log::KernelWatch;
 use crate::notice::{Notice, Notifier};
 use crate::outlet::{Kind, Outlet};
 use crate::stdin::{OtherStdin, Stdin};
+use crate::steps::Steps;
 use crate::terminal::{Escape, Keyboard};
 use crate::watch::events::{self, Event};
 use crate::watch::progress::{self, Step};
@@ -194,9 +195,15 @@ impl Streams {
     fn read_job_stdin(&self, job: &Job, stdin: Stdin) -> Result<(), Error> {
         let committed = self.earlier_input.wait()[StreamId::Stdio.index()];
         let Some(taken) = job.unfinished_stdin() else { return Ok(()) };
+        let steps = open_steps(&self.state.lock(), stdin.path())?;
         stdin.go_on(taken, committed)?;
         job.continue_stdin_from(committed)?;
-        Ok(job.siphon_stdin(io::stdin().as_fd(), || self.bell.ring())?)
+        // The input is in the folder by then, so a count that fails loses none.
+        let on_input = || {
+            let _ = steps.add(false);
+            self.bell.ring()
+        };
+        Ok(job.siphon_stdin(io::stdin().as_fd(), on_input)?)
     }
 
     /// It does not wait for room, so that an escape is seen even when the guest takes no input.
@@ -414,6 +421,11 @@ pub(crate) fn open_outlets(
     }
     let is_in_doubt = kind == Kind::Job && copied::is_in_doubt(&record("stdout")).map_err(&failed)?;
     let outlets = Outlet::open(streams, kind).map_err(failed)?;
+    if kind == Kind::Job {
+        for (name, outlet) in detach::STREAMS.into_iter().zip(&outlets) {
+            outlet.count_in(open_steps(state, &record(name))?);
+        }
+    }
     outlets.iter().for_each(Outlet::keep_until_exit);
     if is_in_doubt {
         say(format_args!(
@@ -424,9 +436,13 @@ pub(crate) fn open_outlets(
     Ok(outlets)
 }
 
+fn open_steps(state: &StateFolder, record: &Path) -> Result<Steps, Error> {
+    Steps::open(record, state.run()?.id).map_err(Error::file("use", &state.streams()))
+}
+
 /// Comes before any use of a job's streams, by the one process that passes them to the user.
 pub(crate) fn check_for_copy(state: &StateFolder) -> Result<(), Error> {
-    copied::check(&state.streams()).map_err(Error::file("use", &state.streams()))
+    copied::check(&state.streams(), state.run()?.id).map_err(Error::file("use", &state.streams()))
 }
 
 /// Where the outlet of `stdout` or `stderr` keeps its record.

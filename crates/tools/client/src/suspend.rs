@@ -118,7 +118,7 @@ pub(crate) fn settle(state: &StateFolder, run: &Run, nodes: &mut LocalNodes) -> 
     held.filter(|held| held.view > state.roster().view).map_or(Ok(()), |held| state.save_roster(&held))?;
     if let Some(snapshot) = &snapshot {
         // The guest is saved even if this fails.
-        let _ = Generation { view: snapshot.held.id, ..Generation::default() }.note(state, run);
+        let _ = Generation::of_view(snapshot.held.id, false).note(state, run);
     }
     events::record(state, &Event::Suspended);
     for path in [state.streams(), state.console_log()] {

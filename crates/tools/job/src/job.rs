@@ -57,7 +57,7 @@ pub struct Job {
 pub enum Shortfall {
     #[error("the command left files in /job/out, and no --out was given to put them in")]
     NotAskedFor,
-    #[error("the command made files, but none in /job/out, so --out has received nothing")]
+    #[error("the command made files, but none in /job/out that holds anything, so --out lacks its work")]
     Elsewhere,
     #[error("not every result has reached --out under its own name")]
     Undelivered,

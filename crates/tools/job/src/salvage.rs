@@ -6,6 +6,7 @@
 
 use std::collections::HashSet;
 use std::ffi::OsStr;
+use std::fs::File;
 use std::io;
 use std::mem::{replace, take};
 use std::os::unix::ffi::OsStrExt;
@@ -33,11 +34,11 @@ struct Salvage<'a> {
 }
 
 /// Copies the file at `origin` on an ext4 `disk`, or the contents of the folder there, and returns what could not be read.
-pub fn salvage(disk: &Path, origin: &Path, results: &Results) -> Result<Vec<JobError>, JobError> {
+pub fn salvage(disk: &File, origin: &Path, results: &Results) -> Result<Vec<JobError>, JobError> {
     let path = origin.as_os_str().as_bytes();
     let unreadable =
         |reason: io::Error| JobError::Salvage { path: printable(path), reason: reason.to_string() };
-    let disk = &Ext4::open(disk).map_err(unreadable)?;
+    let disk = &disk.try_clone().and_then(Ext4::new).map_err(unreadable)?;
     let inode = disk.find(path).map_err(unreadable)?;
     let (folders, unread) = Default::default();
     let mut salvage = Salvage {

@@ -121,6 +121,12 @@ fn forget_generation(sandbox: &Sandbox) {
     for name in [".data.img.generation", "state/streams/generation"] {
         fs::remove_file(sandbox.path(name)).unwrap();
     }
+    crate::on_host(
+        sandbox,
+        r#"run=$(ls state/node0/disks); for home in "${XDG_STATE_HOME:-$HOME/.local/state}/spanvm-witness" /var/tmp/spanvm-witness-$EUID; do
+            rm -f "$home/${run#run-}/generation"
+        done"#,
+    );
 }
 
 /// One replica is left, which proves nothing, and has every write all the same.
@@ -393,7 +399,9 @@ fn stale_folder_alone_is_refused_while_anything_else_of_its_run_can_show_that() 
     assert_flushed_writes_saved(&sandbox, &console);
     forget_generation(&sandbox);
     let assert_refused = |folder: &str| {
-        refused(&sandbox, &mut spanvm(&format!("recover-disk --from {folder} --to copy")), "--stale");
+        // Any lone folder is refused, so only the reason shows that this one was found to be stale.
+        let reason = "may lack confirmed writes";
+        refused(&sandbox, &mut spanvm(&format!("recover-disk --from {folder} --to copy")), reason);
         assert!(!sandbox.path("copy").exists());
     };
 
@@ -413,7 +421,7 @@ fn stale_folder_alone_is_refused_while_anything_else_of_its_run_can_show_that() 
     fs::remove_dir_all(sandbox.path("state")).unwrap();
     assert_refused("marked");
     fs::write(sandbox.path("marked/superseded.json"), "damaged").unwrap();
-    assert_refused("marked");
+    refused(&sandbox, &mut spanvm("recover-disk --from marked --to copy"), "superseded.json");
     succeed(&sandbox, &mut spanvm("recover-disk --from marked --to again --stale"));
 }
 

@@ -105,9 +105,12 @@ fn guest_too_small_for_linux_is_told_a_size_that_boots() {
 #[test]
 fn more_vcpus_than_the_kernel_uses_are_refused() {
     let sandbox = Sandbox::new();
-    let mut run = linux(&sandbox, "--cpus 3 --append nr_cpus=2 --kernel");
-    let finished = crate::exits(&sandbox, run.arg(guest("linux").join("Image")).args(["--", "true"]), 125);
-    assert!(finished.stderr.contains("--cpus 2 or fewer"), "{finished}");
+    for words in ["nr_cpus=2", "nr_cpus=2 quiet loglevel=0"] {
+        let mut run = linux(&sandbox, "--cpus 3 --kernel");
+        run.arg(guest("linux").join("Image")).args(["--append", words, "--", "true"]);
+        let finished = crate::exits(&sandbox, &mut run, 125);
+        assert!(finished.stderr.contains("--cpus 2 or fewer"), "{finished}");
+    }
     refused(
         &sandbox,
         &mut crate::spanvm("plan --memory 8G --nodes 4 --node-memory 8G --cpus 513"),

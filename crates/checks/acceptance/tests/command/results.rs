@@ -66,6 +66,26 @@ fn disk_is_kept_after_a_failure_or_if_the_files_are_beside_the_results() {
 }
 
 #[test]
+fn empty_result_or_an_input_among_the_results_does_not_free_the_files_beside_them() {
+    for (flags, job) in [("", "touch out/done"), ("--in earlier:out", "true")] {
+        let sandbox = Sandbox::new();
+        on_host(&sandbox, "mkdir earlier; echo old >earlier/contigs");
+        let (flags, job) = (format!("--out result {flags}"), format!("echo whole >contigs; {job}"));
+        let finished = succeed(&sandbox, &mut script(&sandbox, &flags, &job));
+        assert!(finished.stderr.contains("disk is kept"), "{finished}");
+        succeed(&sandbox, sandbox.spanvm("cp").args(["contigs", "rescued"]));
+        assert_eq!(read(&sandbox, "rescued/contigs"), "whole\n", "{job}");
+    }
+}
+
+#[test]
+fn disk_of_a_job_whose_only_file_is_an_empty_result_is_freed() {
+    let sandbox = Sandbox::new();
+    assert_eq!(succeed(&sandbox, &mut script(&sandbox, "--out result", "touch out/done")).stderr, "");
+    refused(&sandbox, sandbox.spanvm("cp").args(["out", "rescued"]), "not kept");
+}
+
+#[test]
 fn disk_of_a_job_that_made_no_file_is_freed() {
     let sandbox = Sandbox::new();
     fs::write(sandbox.path("reads"), "ACGT").unwrap();

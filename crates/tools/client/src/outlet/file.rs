@@ -19,6 +19,7 @@ use super::rule::Stage;
 use super::takeover::{Takeover, refusal};
 use super::version1;
 use crate::copied;
+use crate::steps::Steps;
 
 /// The streams of one file share this, and hold it for each write. It says whether the file's end is in doubt.
 pub(super) type Turn = Arc<Mutex<bool>>;
@@ -34,6 +35,7 @@ pub(super) struct OutputFile {
     next: Mark,
     replay: Option<Replay>,
     turn: Turn,
+    pub steps: Option<Steps>,
 }
 
 impl OutputFile {
@@ -58,7 +60,7 @@ impl OutputFile {
         if replay.as_ref().is_none_or(|it| !it.is_behind()) {
             forget_older(record)?;
         }
-        Ok(Self { target, own, path, record: record.into(), journal, next, replay, turn })
+        Ok(Self { target, own, path, record: record.into(), journal, next, replay, turn, steps: None })
     }
 
     pub fn offset(&self) -> u64 {
@@ -119,7 +121,7 @@ impl OutputFile {
     }
 
     fn append_some(&mut self, rest: &mut &[u8], is_message: bool) -> io::Result<()> {
-        let Self { target, own, path, journal, next, turn, .. } = self;
+        let Self { target, own, path, journal, next, turn, steps, .. } = self;
         let mut is_in_doubt = turn.lock();
         if *is_in_doubt {
             return Err(refusal(path, *next, false));
@@ -135,7 +137,8 @@ impl OutputFile {
             })
         };
         journal.add(begin()?, path, rest)?;
-        // Another writer may have come during that sync.
+        steps.iter().filter(|_| !is_message).try_for_each(|steps| steps.add(true))?;
+        // Another writer may have come during those syncs.
         let mark = begin()?;
         journal.amend(mark)?;
         let written = append(target, rest);

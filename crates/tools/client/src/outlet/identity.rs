@@ -9,13 +9,13 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 /// Tells a file from any other, even from a later one that has its inode.
-pub(super) type FileId = [u64; 2];
+pub(crate) type FileId = [u64; 2];
 
 /// Stands for any target that is not a file.
 pub(super) const NO_FILE: FileId = [0; 2];
 
 /// Where a file system keeps no time of birth, the path stands in for it. A device's number would not outlive a boot.
-pub(super) fn identify(file: &File) -> io::Result<FileId> {
+pub(crate) fn identify(file: &File) -> io::Result<FileId> {
     let metadata = file.metadata()?;
     let birth = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
     let add = |sum: u64, &byte: &u8| sum.wrapping_mul(257).wrapping_add(byte.into());

@@ -21,6 +21,7 @@ use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+pub(crate) use identity::{FileId, identify};
 pub use messages::stop_writing;
 pub(crate) use messages::write_own;
 use parking_lot::Mutex;
@@ -30,6 +31,7 @@ use self::pipe::Pipe;
 use self::rule::Stage;
 use self::takeover::{Earlier, Takeover};
 use crate::copied;
+use crate::steps::Steps;
 
 /// What is passed on, and to whom.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -109,6 +111,14 @@ impl Outlet {
         let pipe = Arc::new(Mutex::new(Pipe::open(target, record, &lock, offset, kind)?));
         journal::remove(record).and_then(|()| version1::remove(record))?;
         lock.unlock().map(|()| Self(Target::Pipe(pipe)))
+    }
+
+    /// Has every write counted from now on.
+    pub(crate) fn count_in(&self, steps: Steps) {
+        match &self.0 {
+            Target::File { file, .. } => file.lock().steps = Some(steps),
+            Target::Pipe(pipe) => pipe.lock().steps = Some(steps),
+        }
     }
 
     /// Has a file stay open for spanvm's own messages, until [`stop_writing`] closes it.

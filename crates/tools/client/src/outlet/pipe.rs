@@ -20,6 +20,7 @@ use rustix::io::Errno;
 use spanvm_job::if_present;
 
 use super::{Kind, beside, inode_of, this_boot};
+use crate::steps::Steps;
 use crate::watch::progress;
 use crate::{copied, say};
 
@@ -34,6 +35,7 @@ pub(super) struct Pipe {
     record: PathBuf,
     is_in_doubt: bool,
     can_be_refused: bool,
+    pub steps: Option<Steps>,
 }
 
 /// The file in the state folder.
@@ -61,6 +63,7 @@ impl Pipe {
             target,
             mapping,
             takes_sendfile: true,
+            steps: None,
         })
     }
 
@@ -80,6 +83,7 @@ impl Pipe {
 
     /// Syncs the record, which therefore holds after a loss of power, and on another machine.
     pub fn close(&mut self) -> io::Result<()> {
+        self.steps.iter().try_for_each(Steps::sync)?;
         bytemuck::from_bytes_mut::<Record>(&mut self.mapping).boot = ANY_BOOT;
         self.mapping.flush()
     }
@@ -106,8 +110,12 @@ impl Pipe {
     fn pass_all(&mut self, start: u64, bytes: &[u8]) -> io::Result<()> {
         let Record { offset, .. } = bytemuck::from_bytes_mut(&mut self.mapping);
         *offset = start.max(*offset);
+        // A write can wait for long, so either a snapshot of the folder or a kill may fall within it.
+        let count = || self.steps.iter().try_for_each(|steps| steps.add(false));
         while let Some(rest @ [_, ..]) = bytes.get((*offset - start) as usize..) {
+            count()?;
             write(&self.target, rest, offset, &mut self.takes_sendfile)?;
+            count()?;
         }
         Ok(())
     }

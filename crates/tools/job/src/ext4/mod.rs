@@ -30,7 +30,11 @@ pub struct Ext4 {
 impl Ext4 {
     /// Opens the file that holds a disk.
     pub fn open(path: &Path) -> io::Result<Self> {
-        let file = File::open(path)?;
+        Self::new(File::open(path)?)
+    }
+
+    /// The same for a file that is open.
+    pub fn new(file: File) -> io::Result<Self> {
         let (bytes, superblock) = (file.metadata()?.len(), Superblock::of(&file)?);
         superblock.check()?;
         let mut disk = Self { file, bytes, superblock, journal: Journal::default() };
