@@ -13,7 +13,7 @@ use spanvm_cpu::{Bus, Exit, Hart, Privilege, Tlb};
 use spanvm_memory::{Geometry, LineCache};
 use spanvm_units::{Access, PAGE_BYTES};
 
-use crate::lines::SAMPLED_ONE_IN;
+use crate::lines::{RecentLines, SAMPLED_ONE_IN};
 use crate::page::Page;
 use crate::region::LONGEST_RUN;
 use crate::stubs::Stubs;
@@ -38,6 +38,7 @@ pub(crate) struct Context<'a> {
     tlb: &'a mut Tlb,
     bus: &'a mut dyn Bus,
     arena_start: usize,
+    recent_lines: RecentLines,
     /// Set when the interpreter has ended the translated code's run, and left the hart exact.
     stopped: Option<Option<Exit>>,
     attention: *const AtomicBool,
@@ -104,6 +105,7 @@ pub(crate) mod at {
     pub const LINE_FOOTPRINTS_BIAS: i32 = field(offset_of!(Context, lines.footprints_bias));
     pub const LINE_LAST_LOCK: i32 = field(offset_of!(Context, lines.last_lock));
     pub const LINE_CONTENT_BIAS: i32 = field(offset_of!(Context, lines.content_bias));
+    pub const RECENT_LINES: i32 = field(offset_of!(Context, recent_lines));
     pub const LEAVES: i32 = field(offset_of!(Context, leaves.items));
     pub const LEAF_STAMP: i32 = field(offset_of!(Context, leaves.stamp));
     pub const LEAF_PASSES: i32 = field(offset_of!(Context, leaves.passes));
@@ -175,6 +177,7 @@ impl Context<'_> {
         let mut cx = Context {
             lines: bus.lines().map(LineCache::geometry).unwrap_or_default(),
             leaves: Leaves::default(),
+            recent_lines: RecentLines::default(),
             until_sample: 1 + (hart.retired() % u64::from(SAMPLED_ONE_IN)) as u32,
             buffer: Buffer::default(),
             tlb,
@@ -302,7 +305,10 @@ impl Context<'_> {
         let Windows { data, code } = self.assist().windows();
         (self.data, self.code) = (data + DATA_BIAS, code);
         (self.buffer, self.leaves) = match self.assist().buffer() {
-            None if self.lines.sets != 0 => (Buffer::default(), self.assist().leaves()),
+            None if self.lines.sets != 0 => {
+                self.recent_lines.forget();
+                (Buffer::default(), self.assist().leaves())
+            }
             buffer => (buffer.unwrap_or_default(), Leaves::default()),
         };
         self.buffer.frees_locks = self.tlb.frees_locks();

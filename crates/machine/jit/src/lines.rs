@@ -26,6 +26,29 @@ const WORD_BITS: i8 = WORD_BYTES.ilog2() as i8;
 const END: i32 = -8;
 const SPILL: i32 = -16;
 
+const RECENT_ITEMS: usize = 32;
+
+/// The lines that were found last, by their virtual addresses. A search takes some fifty cycles, and most lines are used several times.
+///
+/// Neither translations nor lines change while translated code runs, so an item holds until the interpreter next does.
+#[derive(Default)]
+#[repr(C)]
+pub(crate) struct RecentLines {
+    /// For loads, and for stores: a line's address plus the stamp, and the host's address of its tag.
+    items: [[[u64; 2]; RECENT_ITEMS]; 2],
+    /// Less than a line, and not zero once it is in use.
+    stamp: u64,
+}
+
+impl RecentLines {
+    pub fn forget(&mut self) {
+        if self.stamp == LINE_BYTES as u64 - 1 {
+            *self = Self::default();
+        }
+        self.stamp += 1;
+    }
+}
+
 /// Is called with a guest address in `rax` and a [`Search`](crate::context::Search) in `ecx`, and keeps `rdx`. If the
 /// bytes are all in one line that the hart may use so, it sets the zero flag, and `rcx` to what turns the address into
 /// the host's.
@@ -45,13 +68,19 @@ pub(crate) fn find_line(ops: &mut Ops, usage: Use) {
         ; dec DWORD [rbp + at::UNTIL_SAMPLE]
         ; jz >sample
     );
-    translate(ops, writes);
-    find_way(ops);
-    check_tag(ops, writes);
+    let item = place_recent(ops, writes);
+    x64!(ops; cmp rax, [rbp + rdx + item]; jne >search; mov rcx, [rbp + rdx + item + 8]; found:);
     note_footprint(ops, usage);
     x64!(ops; shl rcx, 3; add rcx, [rbp + at::LINE_CONTENT_BIAS]);
     x64!(ops; pop rax; and rax, -LINE; sub rcx, rax);
     succeed(ops);
+    x64!(ops; search: ; mov rdx, [rsp]);
+    translate(ops, writes);
+    find_way(ops);
+    check_tag(ops, writes);
+    x64!(ops; test edx, (tag::SPLIT >> tag::LINE_BITS) as i32; jnz <found; mov rdx, [rsp]);
+    place_recent(ops, writes);
+    x64!(ops; mov [rbp + rdx + item], rax; mov [rbp + rdx + item + 8], rcx; jmp <found);
     check_words(ops, writes);
     x64!(ops; no_leaves: ; cmp QWORD [rbp + at::BUFFER], 0; je >absent; push rcx);
     find_buffered(ops, writes);
@@ -65,6 +94,19 @@ pub(crate) fn find_line(ops: &mut Ops, usage: Use) {
         ; or eax, 1
         ; ret
     );
+}
+
+/// Turns the virtual address in `rdx` into its key among the [`RecentLines`], in `rax`. Its item is at `rbp + rdx` plus what this returns.
+fn place_recent(ops: &mut Ops, writes: bool) -> i32 {
+    const ITEM: i32 = size_of::<[u64; 2]>() as i32;
+    x64!(ops
+        ; mov rax, rdx
+        ; and rax, -LINE
+        ; or rax, [rbp + at::RECENT_LINES + offset_of!(RecentLines, stamp) as i32]
+        ; shr edx, LINE_BITS - ITEM.ilog2() as i8
+        ; and edx, (RECENT_ITEMS as i32 - 1) * ITEM
+    );
+    at::RECENT_LINES + i32::from(writes) * RECENT_ITEMS as i32 * ITEM
 }
 
 /// Only `rdx` is left on the stack.
