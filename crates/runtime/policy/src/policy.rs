@@ -399,8 +399,15 @@ impl Policy {
     }
 
     /// A chunk must wait for a line. Writing pays no rent, since many write what others use. An atomic access is surely such.
-    pub fn on_chunk_miss(&self, history: &mut History, line: LineNumber, access: Access, is_atomic: bool) {
-        if !is_atomic && history.dwelling.handle_miss(line) {
+    pub fn on_chunk_miss(
+        &self,
+        history: &mut History,
+        line: LineNumber,
+        access: Access,
+        is_atomic: bool,
+        now: GuestTime,
+    ) {
+        if !is_atomic && history.dwelling.handle_miss(line, now) {
             self.grains.on_prefetch(line.page());
         } else if access == Access::Read {
             self.grains.on_miss(line);

@@ -116,6 +116,9 @@ impl Runahead {
         self.stop();
         let explorations = self.policy.judge(hart.retired(), |line| is_used(line) == Some(true));
         self.sites.learn(explorations, is_used);
+        if self.options.tariff.has_one_trail && self.sites.is_found_by_passes(hart.pc) {
+            self.policy.leave_trail();
+        }
         let plan = self.policy.advise(hart.pc, hart.get(Register::SP), miss_instructions);
         if plan.is_some_and(Plan::is_deep) && self.options.tariff.has_one_trail {
             let explorations = self.policy.judge(u64::MAX, |line| is_used(line) == Some(true));

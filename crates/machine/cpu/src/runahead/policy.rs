@@ -151,6 +151,11 @@ impl Policy {
         explorations
     }
 
+    /// That miss shows that the hart is on no pass's trail.
+    pub fn leave_trail(&mut self) {
+        self.misses_since_trail = MOST_MISSES_ON_TRAIL;
+    }
+
     /// Advises for that miss, which would cost so much if it were only waited for.
     pub fn advise(&mut self, pc: u64, sp: u64, miss_instructions: u64) -> Option<Plan> {
         if self.origins.len() == MOST_ORIGINS {
@@ -184,7 +189,7 @@ impl Policy {
         let runs = lines.chunks(lines.len().div_ceil(SAMPLES_PER_BATCH).max(1));
         pass.samples.extend(runs.map(|run| (run[run.len() - 1], run.len() as u32)));
         pass.instructions += instructions + lines.len() as u64 * sites.tariff.line_instructions;
-        pass.round_trips += u64::from(!wanted.is_empty());
+        pass.round_trips += wanted.len().div_ceil(2).min(sites.tariff.most_trips_per_batch) as u64;
         pass.explorations.append(&mut sites.unproven);
         if pass.depth.is_none() {
             (pass.depth, pass.trail) = (Some(instructions), pass.samples.len());

@@ -50,6 +50,8 @@ pub(super) struct Sites {
 #[derive(Default)]
 struct Site {
     misses: u32,
+    /// How many more of its latest misses were in passes than in rounds.
+    lead_of_passes: i8,
     explorations: u32,
     /// How many explorations have found a line of use within each reach, and no shorter one.
     finds: [u32; REACHES.len()],
@@ -61,13 +63,14 @@ impl Sites {
         Self { tariff, ..Self::default() }
     }
 
-    /// An instruction has missed. Says how far to resume from it, if at all.
-    pub fn handle_miss(&mut self, pc: u64) -> Option<Reach> {
+    /// An instruction has missed, in a pass or in a round. Says how far to resume from it, if at all.
+    pub fn handle_miss(&mut self, pc: u64, is_in_pass: bool) -> Option<Reach> {
         if self.sites.len() == MOST_SITES {
             self.sites.clear();
         }
         let site = self.sites.entry(pc).or_default();
         site.misses = site.misses.wrapping_add(1);
+        site.lead_of_passes = site.lead_of_passes.saturating_add(if is_in_pass { 1 } else { -1 });
         let one_in = if site.explorations < FIRST_EXPLORATIONS {
             FIRST_EXPLORED_ONE_IN
         } else {
@@ -77,6 +80,11 @@ impl Sites {
             return Some(Reach { instructions: REACHES[REACHES.len() - 1], explores: true });
         }
         site.best_reach.map(|instructions| Reach { instructions, explores: false })
+    }
+
+    /// Whether an instruction's lines are mostly found by the pass itself.
+    pub fn is_found_by_passes(&self, pc: u64) -> bool {
+        self.sites.get(&pc).is_some_and(|site| site.lead_of_passes > 0)
     }
 
     pub fn handle_exploration(&mut self, exploration: Exploration) {

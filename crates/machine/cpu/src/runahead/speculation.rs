@@ -95,7 +95,7 @@ impl Speculation {
             let lap = (hart.retired - earlier.saved_at).saturating_add(self.sites.tariff.detour_instructions);
             earlier.longest_instructions = earlier.longest_instructions.min(lap);
         }
-        if let Some(reach) = self.sites.handle_miss(hart.pc) {
+        if let Some(reach) = self.sites.handle_miss(hart.pc, self.rounds == 0) {
             let mut resumption = self.resumptions.save(hart, self.last_miss, reach, &self.buffer);
             if self.rounds > 0 {
                 resumption.longest_instructions = self.longest_instructions;

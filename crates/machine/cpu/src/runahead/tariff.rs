@@ -7,6 +7,8 @@ pub struct Tariff {
     pub(super) line_instructions: u64,
     /// For a miss that blocks the real hart.
     pub(super) miss_instructions: u64,
+    /// A batch goes to several homes, and waits for the slowest. So every second line counts as a round trip, up to so many.
+    pub(super) most_trips_per_batch: usize,
     pub(super) most_rounds: u32,
     /// A round takes a round trip, as a miss does, so it needs so many resumptions.
     pub(super) least_resumptions: usize,
@@ -26,6 +28,7 @@ impl Tariff {
     pub const OWNED: Self = Self {
         line_instructions: 2_000,
         miss_instructions: 30_000,
+        most_trips_per_batch: 1,
         most_rounds: 8,
         least_resumptions: 4,
         explored_one_in: 128,
@@ -38,6 +41,7 @@ impl Tariff {
     pub const PEEKED: Self = Self {
         line_instructions: 600,
         miss_instructions: 120_000,
+        most_trips_per_batch: 5,
         most_rounds: 16,
         least_resumptions: 2,
         explored_one_in: 1024,

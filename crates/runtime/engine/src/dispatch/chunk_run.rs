@@ -228,8 +228,7 @@ impl Run<'_> {
         }
         node.count(Count::Misses, 1);
         node.count(Count::LineMisses, 1);
-        let cost =
-            node.policy.miss_instructions(!node.scheduler.is_slack()).filter(|_| !self.chunk.is_ending);
+        let cost = node.policy.miss_instructions(true).filter(|_| !self.chunk.is_ending);
         let cost = cost.filter(|_| self.chunk.claims.is_empty());
         Some(match cost.and_then(|cost| self.runahead.handle_miss(&self.chunk.hart, &self.bus, cost)) {
             Some(plan) => {
@@ -276,7 +275,13 @@ impl Run<'_> {
     /// The chunk has missed a line. Says whether to fetch only that.
     fn is_far(&mut self, line: LineNumber, access: Access) -> bool {
         let node = &self.bus.guest.node;
-        node.policy.on_chunk_miss(self.bus.history, line, access, self.tlb.is_at_atomic(&self.chunk.hart));
+        node.policy.on_chunk_miss(
+            self.bus.history,
+            line,
+            access,
+            self.tlb.is_at_atomic(&self.chunk.hart),
+            node.now(),
+        );
         if access == Access::Write {
             node.rents_to_write(line.page());
         }
