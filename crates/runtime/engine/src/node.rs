@@ -78,7 +78,7 @@ impl LocalNode {
             epoch,
             clock: Clock::starting_at(time, cx.host.now()),
             scheduler: Scheduler::new(&cx, &view, epoch, vcpus),
-            cpus: Cpus::new(&cx, &view, vcpus),
+            cpus: Cpus::new(&cx, &view, vcpus, false),
             policy,
             placement: None,
             lender: None,
@@ -220,7 +220,7 @@ impl LocalNode {
         self.count(Count::Groupings, self.grouped_hosts.is_some().into());
         self.count(Count::Gatherings, self.is_gathered_here().into());
         let vcpus = self.vcpus().count();
-        self.cpus = Cpus::new(&self.cx, &self.view, vcpus);
+        self.cpus = Cpus::new(&self.cx, &self.view, vcpus, self.is_gathered());
         self.scheduler = Scheduler::new(&self.cx, &self.view, self.epoch, vcpus);
         self.policy.on_move(self.host_time(), was_gathered);
     }

@@ -74,6 +74,11 @@ impl LineUse {
         matches!(self, Self::Adaptive | Self::EagerChunks)
     }
 
+    /// Whether vCPUs may run chunks, where they are now.
+    pub fn allows_chunks(self, are_gathered: bool) -> bool {
+        self == Self::EagerChunks || self == Self::Adaptive && !are_gathered
+    }
+
     fn is_eager(self) -> bool {
         matches!(self, Self::Eager | Self::EagerChunks)
     }

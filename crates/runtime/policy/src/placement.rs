@@ -169,6 +169,11 @@ impl Placer {
         self.tallies.lock().last
     }
 
+    pub(crate) fn calls_for_pages(&self) -> bool {
+        let tallies = self.tallies.lock();
+        tallies.steering.calls_for_pages() || tallies.last.may_fit_one_node()
+    }
+
     pub(crate) fn calls_for_chunks(&self) -> bool {
         self.tallies.lock().steering.calls_for_chunks()
     }

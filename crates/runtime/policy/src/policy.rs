@@ -201,7 +201,7 @@ impl Policy {
     pub fn on_move(&mut self, now: Duration, was_gathered: bool) {
         self.grains.on_move(self.placer.next().0.is_some());
         match self.placer.next().0 {
-            Some(_) => self.grains.renting.on_gathering(self.placer.last_tally().may_fit_one_node()),
+            Some(_) => self.grains.renting.on_gathering(self.placer.calls_for_pages()),
             None if !was_gathered => {}
             None => self.grains.renting.on_spreading(self.placer.last_tally().relies_on_lines, now),
         }

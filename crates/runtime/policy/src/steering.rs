@@ -189,12 +189,15 @@ struct Trial {
     /// Whether gathered vCPUs wrote all over, and whether they have been told to use chunks since.
     wrote_all_over: bool,
     has_turned_to_chunks: bool,
+    /// Whether vCPUs that ran chunks are to start on whole pages.
+    tries_pages: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
 struct Winner {
     is_gathered: bool,
     was_busy_with_lines: bool,
+    speed: u64,
     loser_speed: u64,
     stay: u64,
     stays_until: u64,
@@ -357,6 +360,11 @@ impl Steering {
         self.trial.is_some_and(|trial| trial.has_turned_to_chunks)
     }
 
+    /// Whether gathered vCPUs should start on whole pages, though they have been fetching lines.
+    pub fn calls_for_pages(&self) -> bool {
+        self.trial.is_some_and(|trial| trial.tries_pages)
+    }
+
     /// What the next view should know.
     pub fn lesson(&self) -> Option<Lesson> {
         let winner = self.winner.filter(|winner| winner.is_gathered)?;
@@ -369,6 +377,7 @@ impl Steering {
         self.winner = Some(Winner {
             is_gathered: true,
             was_busy_with_lines: self.is_busy_with_lines,
+            speed: 0,
             loser_speed: 0,
             stay,
             stays_until,
@@ -412,20 +421,25 @@ impl Steering {
             self.now < self.exchange_lasts_until && (window.is_link_slow || window.is_host_loaded);
         let may_soon_fit = window.relies_on_lines
             && self.busy_for < BUSY_BEFORE_CHUNKS.min((self.now - self.switched_at) / 2);
+        let has_slowed = has_collapsed || self.winner.is_some_and(|winner| window.speed() < winner.speed / 2);
+        let is_bound_by_memory = self.is_busy_with_lines || window.writes_all_over();
+        let is_overdue =
+            self.now >= self.switched_at + LONGEST_STAY / 2 && window.speed() < self.best_gathered_speed / 4;
+        let tries_pages =
+            self.placement.is_none() && self.is_busy_with_lines && (window.may_fit_one_node() || is_overdue);
         let is_promising = match self.placement {
             Some(_) if is_in_slow_exchange || may_soon_fit => false,
-            Some(_) => (has_stayed || has_collapsed && self.is_busy_with_lines) && window.lacks_cores(),
+            Some(_) => (has_stayed || has_slowed && is_bound_by_memory) && window.lacks_cores(),
             None if self.best_gathered_speed > 0 && window.speed() > self.best_gathered_speed => false,
             None => {
                 (has_stayed || has_collapsed)
-                    && (window.is_thrashing() || window.only_waits_for_lines() || window.may_fit_one_node())
+                    && (window.is_thrashing() || window.only_waits_for_lines() || tries_pages)
             }
         };
         let may_follow_room = self.now >= STAY_ON_FIRST_NODE && !window.is_host_loaded;
         if is_promising {
             let stay = self.winner.filter(|_| window.relies_on_lines).map_or(0, |winner| winner.stay);
-            let changes_grain =
-                self.is_busy_with_lines && (self.placement.is_some() || window.may_fit_one_node());
+            let changes_grain = self.is_busy_with_lines && self.placement.is_some() || tries_pages;
             let least = if changes_grain { MOST_PATIENCE } else { 1 };
             let patience = (stay / (STAY_PER_TRIAL * SHORTEST_TRIAL)).clamp(least, MOST_PATIENCE);
             self.trial = Some(Trial {
@@ -434,6 +448,7 @@ impl Steering {
                 patience,
                 wrote_all_over: self.placement.is_some() && window.writes_all_over(),
                 has_turned_to_chunks: false,
+                tries_pages,
             });
             self.switch(window);
         } else if self.placement.is_some() && (window.is_link_slow || may_follow_room) {
@@ -516,6 +531,7 @@ impl Steering {
         self.winner = Some(Winner {
             is_gathered,
             was_busy_with_lines: self.is_busy_with_lines,
+            speed,
             loser_speed,
             stay,
             stays_until,

@@ -78,8 +78,8 @@ impl Overhead {
         let history_bytes = MOST_HISTORY_BYTES.min(budget_bytes / BUDGET_PER_HISTORY_BYTE);
         let packing_bytes = compression_table_bytes(budget_bytes as usize) as u64;
         let lines = (vcpus * line_cache_lines(budget_bytes as usize, vcpus)) as u64;
-        // A node runs scouts only while it has no vCPUs, and follows trails only while it has them all. With half of them
-        // or fewer it may run chunks, whose 2.5 MiB for each vCPU then take the place of the trails.
+        // A node runs scouts only while it has no vCPUs, and follows trails only while it has them all. With a quarter of them
+        // or fewer it may run chunks, whose 5 MiB for each vCPU then take the place of the trails.
         let trails = useful_scouts(vcpus) as u64;
         let scouts = trails.min(scouts_per_node(budget_bytes as usize) as u64);
         Self {

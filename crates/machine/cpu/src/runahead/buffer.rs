@@ -10,7 +10,8 @@ use spanvm_units::{Access, LINE_BYTES, LineNumber, PAGE_BYTES, PAGE_LINES};
 use super::Want;
 use crate::mmu::offset_of;
 
-const MOST_LINES: usize = 2048;
+const LINES_PER_SCALE: usize = 2048;
+const MOST_LINES: usize = 2 * LINES_PER_SCALE;
 const MOST_COPIED_PAGES: usize = 64;
 /// A page is copied once so many of its lines have been.
 const LINES_BEFORE_COPY: u32 = 6;
@@ -37,6 +38,7 @@ pub(super) struct StoreBuffer {
     slots: Box<Slots>,
     /// In the order in which their content lies in the frames.
     lines: Vec<BufferedLine>,
+    most_lines: usize,
     line_frames: Vec<Frame>,
     /// The whole pages that have been written. No window may show their own frames.
     pages: FxHashMap<u64, WrittenPage>,
@@ -79,7 +81,7 @@ impl Default for StoreBuffer {
     fn default() -> Self {
         let slots = Box::new(Slots { slots: [Slot::default(); _], written: [false; _], positions: [0; _] });
         let (lines, line_frames, pages, page_frames, copies) = Default::default();
-        Self { slots, lines, line_frames, pages, page_frames, copies }
+        Self { slots, lines, most_lines: LINES_PER_SCALE, line_frames, pages, page_frames, copies }
     }
 }
 
@@ -89,9 +91,14 @@ impl StoreBuffer {
         &mut self.slots
     }
 
+    /// Sets its size, while it is empty.
+    pub fn scale_to(&mut self, scale: usize) {
+        self.most_lines = MOST_LINES.min(scale * LINES_PER_SCALE);
+    }
+
     /// How many more lines it can take.
     pub fn room(&self) -> usize {
-        MOST_LINES - self.lines.len()
+        self.most_lines - self.lines.len()
     }
 
     /// The copy of an address's line.

@@ -81,7 +81,7 @@ impl Want {
 
 /// One vCPU's runahead. It may be replaced by a new one at any time.
 ///
-/// From the start of a pass to the end of its last round it takes up to 1.3 MiB, and otherwise a few kilobytes.
+/// From the start of a pass to the end of its last round it takes up to 1.3 MiB times its tariff's scale, and otherwise a few kilobytes.
 pub struct Runahead {
     options: RunaheadOptions,
     policy: Policy,
@@ -117,7 +117,7 @@ impl Runahead {
         let explorations = self.policy.judge(hart.retired(), |line| is_used(line) == Some(true));
         self.sites.learn(explorations, is_used);
         if self.options.tariff.has_one_trail && self.sites.is_found_by_passes(hart.pc) {
-            self.policy.leave_trail();
+            self.policy.handle_unforeseen();
         }
         let plan = self.policy.advise(hart.pc, hart.get(Register::SP), miss_instructions);
         if plan.is_some_and(Plan::is_deep) && self.options.tariff.has_one_trail {
@@ -141,6 +141,8 @@ impl Runahead {
         let plan = self.policy.begin(hart.retired());
         let guess = plan.map(Plan::guess).unwrap_or_default();
         let depth = plan.map_or(u64::MAX, Plan::depth_instructions).min(self.options.depth_instructions);
+        let depth =
+            depth * if plan.is_some_and(Plan::is_deep) { self.options.tariff.scale as u64 } else { 1 };
         let speculation = Speculation::begin(mem::take(&mut self.sites), guess, self.options.frees_locks);
         (self.hart, self.began) = (hart.without_interrupts(), hart.retired());
         self.speculation = Some(speculation);

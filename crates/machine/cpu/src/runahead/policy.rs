@@ -151,9 +151,11 @@ impl Policy {
         explorations
     }
 
-    /// That miss shows that the hart is on no pass's trail.
-    pub fn leave_trail(&mut self) {
-        self.misses_since_trail = MOST_MISSES_ON_TRAIL;
+    /// A pass would have found that miss. So the trail has ended, unless much of it is left.
+    pub fn handle_unforeseen(&mut self) {
+        if self.unjudged.iter().all(|pass| !pass.is_deep() || pass.trail - pass.followed <= LONGEST_GAP) {
+            self.misses_since_trail = MOST_MISSES_ON_TRAIL;
+        }
     }
 
     /// Advises for that miss, which would cost so much if it were only waited for.

@@ -49,6 +49,7 @@ impl Speculation {
 
     pub(super) fn begin(sites: Sites, guess: Guess, frees_locks: bool) -> Box<Self> {
         let mut new = Self::take_spare().unwrap_or_default();
+        new.buffer.scale_to(sites.tariff.scale);
         (new.sites, new.guess, new.frees_locks) = (sites, guess, frees_locks);
         (new.rounds, new.has_touched_lines) = (0, false);
         new
@@ -103,7 +104,8 @@ impl Speculation {
             let add = if self.rounds == 0 { VecDeque::push_front } else { VecDeque::push_back };
             add(&mut self.resumptions.queue, resumption);
         }
-        (self.rounds > 0 || self.resumptions.queue.len() == MOST_RESUMPTIONS).then_some(Self::FOUND)
+        (self.rounds > 0 || self.resumptions.queue.len() == MOST_RESUMPTIONS * self.sites.tariff.scale)
+            .then_some(Self::FOUND)
     }
 
     pub fn want_page(&mut self, page: PageNumber, access: Access) {

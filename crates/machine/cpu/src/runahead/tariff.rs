@@ -9,6 +9,8 @@ pub struct Tariff {
     pub(super) miss_instructions: u64,
     /// A batch goes to several homes, and waits for the slowest. So every second line counts as a round trip, up to so many.
     pub(super) most_trips_per_batch: usize,
+    /// A deep pass may be so many times as long, and find so many times as much.
+    pub(super) scale: usize,
     pub(super) most_rounds: u32,
     /// A round takes a round trip, as a miss does, so it needs so many resumptions.
     pub(super) least_resumptions: usize,
@@ -29,6 +31,7 @@ impl Tariff {
         line_instructions: 2_000,
         miss_instructions: 30_000,
         most_trips_per_batch: 1,
+        scale: 1,
         most_rounds: 8,
         least_resumptions: 4,
         explored_one_in: 128,
@@ -41,7 +44,8 @@ impl Tariff {
     pub const PEEKED: Self = Self {
         line_instructions: 600,
         miss_instructions: 120_000,
-        most_trips_per_batch: 5,
+        most_trips_per_batch: 6,
+        scale: 2,
         most_rounds: 16,
         least_resumptions: 2,
         explored_one_in: 1024,

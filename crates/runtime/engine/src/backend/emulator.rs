@@ -110,10 +110,10 @@ struct MemoryBus<'a, M> {
 
 impl Emulator {
     /// For a node that is about to run so many vCPUs.
-    pub fn new(cx: &Context, view: &View, vcpus: usize) -> Self {
+    pub fn new(cx: &Context, view: &View, vcpus: usize, are_gathered: bool) -> Self {
         Self {
             translator: cx.translator.clone().filter(|_| !view.shape.interpret),
-            tlbs: Tlbs::new(vcpus, cx, view),
+            tlbs: Tlbs::new(vcpus, are_gathered, cx, view),
             kicks: (0..vcpus).map(|_| Kick::default()).collect(),
         }
     }

@@ -65,7 +65,7 @@ enum State {
 }
 
 impl Tlbs {
-    pub fn new(vcpus: usize, cx: &Context, view: &View) -> Self {
+    pub fn new(vcpus: usize, are_gathered: bool, cx: &Context, view: &View) -> Self {
         let cores = if cx.switches.is_on(Heuristic::SharedTlbs) { cx.host.cores() } else { vcpus.max(1) };
         let budget_pages = view.member(cx.me).map_or(0, |me| me.budget_pages as usize);
         let TlbSizes { count, entries } = TlbSizes::of(vcpus, cores, budget_pages * PAGE_BYTES);
@@ -83,7 +83,7 @@ impl Tlbs {
                 Guards::default(),
             )),
         };
-        let of_chunks = count..count + if cx.switches.lines.are_in_chunks() { vcpus } else { 0 };
+        let of_chunks = count..count + if cx.switches.lines.allows_chunks(are_gathered) { vcpus } else { 0 };
         Self {
             all: (0..of_chunks.end).map(entry).collect(),
             for_harts: count,
