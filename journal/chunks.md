@@ -5,7 +5,7 @@ lines, and an assembler takes a lock or adds to a counter at every insertion, so
 
 **The choice.** Spread vCPUs leave shared lines at their homes, run chunks on copies, and have the homes check and apply each
 chunk. [The architecture](../docs/architecture.md#chunks) has the rules, and [checking-chunks](checking-chunks.md) the checks.
-It is off by default (`SPANVM_LINES=chunks`) until its fault scenarios are in `make test` and it wins on all three assemblers.
+It is the default, and `SPANVM_LINES=owned` turns it off. This entry has the design and its first timings. [The assemblers on chunks](assemblers-on-chunks.md) has what followed.
 
 ## From start to end
 
@@ -80,10 +80,3 @@ host's caches. The floor for a line is about 0.7 µs of CPU, and this is 2.9 µs
 | extending | 36 | 90 |
 | checking | 36 | 63 |
 | the counter | 14 to 21 | 43 |
-
-## What is left
-
-- A pass, its rounds, the real run and the commit take turns, though a node has a core to spare. They could overlap.
-- A chunk that must trap inside a lock publishes the lock, and others then spin on it. Without huge pages, each new page of items does that.
-- Runahead learns anew after each move of the vCPUs.
-- `plan` does not count the tables of chunks. A spread vCPU has up to 3 MiB of lines, and the TLBs grow by a quarter.
