@@ -134,8 +134,10 @@ fn a_second_fault_counts_only_for_the_states_that_it_has_found() {
         let repair: &dyn Fn(&mut Story) -> &mut Story =
             &|story| story.then(status(2, 4, false, 100)).then(status(2, 4, false, left));
         assert_eq!(found(repair, status(2, 4, false, 0)), states);
-        assert_eq!(found(repair, status(3, 3, false, 0)), "", "it was protected, and has failed over again");
+        assert_eq!(found(repair, status(3, 3, false, 0)), "lost_in_repair=1");
     }
+    let too_late = found(&|story| story.then(status(2, 4, true, 0)), status(3, 3, false, 0));
+    assert_eq!(too_late, "", "it was protected, and has failed over again");
     for (delay_ms, states) in [(100, "first_output=1"), (200, "")] {
         assert_eq!(
             found(&|story| story.hears(b'A').all_work().after_ms(delay_ms), status(3, 3, true, 0)),
