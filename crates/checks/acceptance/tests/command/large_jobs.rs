@@ -2,6 +2,8 @@
 
 use spanvm_acceptance::Sandbox;
 
+use crate::liveness::serve_metrics;
+use crate::watch::get;
 use crate::{LIMIT, blank_disk, on_host, script, start, succeed, wait_until};
 
 #[test]
@@ -35,17 +37,17 @@ fn top_and_the_metrics_show_what_the_guest_has_left() {
     let job =
         "mke2fs /dev/vdb >&2; mount /dev/vdb /mnt; head -c 8M /dev/zero >/mnt/half; echo ready; read line";
     let mut run = start(&sandbox, "--memory 256M --disk data.img", job);
-    let shown = |words: &[&str], wanted: &str| {
-        let look = || succeed(&sandbox, sandbox.spanvm(words[0]).args(&words[1..])).stdout;
+    let shown = |look: &dyn Fn() -> String, wanted: &str| {
         wait_until("the guest answers", || Some(look()).filter(|text| text.contains(wanted)))
     };
-    let page = shown(&["metrics", "--print"], "spanvm_guest_free_bytes{");
+    let (_server, address) = serve_metrics(&sandbox, &mut sandbox.spanvm("metrics"));
+    let page = shown(&|| get(&address, "/metrics"), "spanvm_guest_free_bytes{");
     for (name, mib) in [("memory", 128.0..256.0), ("root", 15000.0..16384.0), ("data", 4.0..8.0)] {
         let series = format!("spanvm_guest_free_bytes{{of=\"{name}\"}} ");
         let bytes = page.lines().find_map(|line| line.strip_prefix(&series)?.parse::<f64>().ok());
         assert!(bytes.is_some_and(|bytes| mib.contains(&(bytes / 1048576.0))), "{name}: {page}");
     }
-    let screen = shown(&["top"], "free: memory");
+    let screen = shown(&|| succeed(&sandbox, &mut sandbox.spanvm("top")).stdout, "free: memory");
     assert!(screen.contains("root disk") && screen.contains("data disk"), "{screen}");
     run.send(b"\n");
     assert_eq!(run.finish(LIMIT).code, Some(0));

@@ -48,7 +48,7 @@ fn await_protection_on(sandbox: &Sandbox, count: usize) {
 }
 
 /// Starts `spanvm metrics`, and returns it with its address.
-fn serve_metrics(sandbox: &Sandbox, command: &mut Command) -> (Process, String) {
+pub fn serve_metrics(sandbox: &Sandbox, command: &mut Command) -> (Process, String) {
     let server = sandbox.start(command.args(["--address", "127.0.0.1:0"]));
     let address = wait_until("it listens", || {
         Some(server.stderr().split_once("http://")?.1.split_once("/metrics")?.0.to_owned())

@@ -15,19 +15,21 @@ use spanvm_watch::metrics::{respond, text};
 
 use super::monitor::Monitor;
 use super::profile::PIECE;
+use super::rooms::Rooms;
 use crate::{Error, Subject, say};
 
 const MOST_CALLERS: usize = 64;
 const CALLER_PATIENCE: Duration = Duration::from_secs(10);
 
-/// The metrics as they are now.
+/// The metrics as they are now, less those that would take a visit to the guest.
 pub fn metrics(subject: Subject) -> Result<String, Error> {
     Ok(text(&Monitor::start(subject, false)?.look()))
 }
 
 /// Serves the metrics at `/metrics` until the process is ended.
 pub fn serve_metrics(subject: Subject, address: SocketAddr) -> Result<(), Error> {
-    let mut monitor = Monitor::start(subject, false)?;
+    let mut monitor = Monitor::start(subject.clone(), false)?;
+    let rooms = Rooms::start(subject);
     let listening = TcpListener::bind(address).and_then(|listener| Ok((listener.local_addr()?, listener)));
     let (address, listener) = listening.map_err(|reason| Error::MetricsAddress { address, reason })?;
     let page = Arc::new(Mutex::new(Arc::new(text(&monitor.look()))));
@@ -36,7 +38,7 @@ pub fn serve_metrics(subject: Subject, address: SocketAddr) -> Result<(), Error>
     thread::spawn(move || admit_callers(&listener, &served));
     loop {
         thread::sleep(PIECE);
-        let fresh = Arc::new(text(&monitor.look()));
+        let fresh = Arc::new(text(&rooms.add_to(monitor.look())));
         *page.lock() = fresh;
     }
 }

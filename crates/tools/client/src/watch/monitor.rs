@@ -10,14 +10,13 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use spanvm_control::{Activity, CallError, Connection, Description, GuestState, Roster};
+use spanvm_control::{Activity, CallError, Connection, Description, Roster};
 use spanvm_disk::RunId;
 use spanvm_profile::Profile;
 use spanvm_transport::Keys;
 use spanvm_watch::{NodeProfile, Report};
 
 use super::profile::{PATIENCE, PIECE, take_piece};
-use super::rooms::Rooms;
 use crate::report::{Survey, lost, stopped, unknown};
 use crate::{Error, Subject, status};
 
@@ -26,7 +25,6 @@ const OLD: Duration = Duration::from_secs(3);
 pub(super) struct Monitor {
     subject: Subject,
     takes_profiles: bool,
-    rooms: Rooms,
     /// A node's thread ends soon after its post has gone.
     posts: HashMap<SocketAddr, Arc<Mutex<Post>>>,
     members: Vec<SocketAddr>,
@@ -47,13 +45,10 @@ impl Monitor {
     /// Returns when the nodes have had time for their first answers.
     pub fn start(subject: Subject, takes_profiles: bool) -> Result<Self, Error> {
         let members = status(&subject)?.nodes.iter().map(|node| node.address).collect();
-        let rooms = Rooms::start(subject.clone());
-        let mut monitor =
-            Self { subject, takes_profiles, rooms, posts: HashMap::new(), members, unended: None };
+        let mut monitor = Self { subject, takes_profiles, posts: HashMap::new(), members, unended: None };
         monitor.look();
         let deadline = Instant::now() + OLD;
-        let is_tried = || monitor.rooms.is_tried() && monitor.posts.values().all(|post| post.lock().is_tried);
-        while Instant::now() < deadline && !is_tried() {
+        while Instant::now() < deadline && !monitor.posts.values().all(|post| post.lock().is_tried) {
             thread::sleep(Duration::from_millis(10));
         }
         Ok(monitor)
@@ -83,11 +78,7 @@ impl Monitor {
             Err(error) => unknown(&error),
         };
         self.members = report.nodes.iter().map(|node| node.address).collect();
-        if report.state == GuestState::Stopped {
-            report
-        } else {
-            Report { rooms: self.rooms.latest(), ..report }
-        }
+        report
     }
 
     /// The latest profiles of the members that answer, and their sum.

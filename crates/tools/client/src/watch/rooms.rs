@@ -7,14 +7,16 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use spanvm_watch::{ROOM_SCRIPT, Room};
+use spanvm_control::GuestState;
+use spanvm_watch::{ROOM_SCRIPT, Report, Room};
 
 use crate::target::Target;
 use crate::visit::Visit;
 use crate::{Error, Subject, narrator};
 
-const INTERVAL: Duration = Duration::from_secs(10);
-const OLD: Duration = Duration::from_secs(30);
+const INTERVAL: Duration = Duration::from_secs(30);
+const OLD: Duration = Duration::from_secs(60);
+const FIRST_PATIENCE: Duration = Duration::from_secs(3);
 
 pub(super) struct Rooms(Arc<Mutex<Option<Answer>>>);
 
@@ -39,12 +41,17 @@ impl Rooms {
         Self(answer)
     }
 
-    pub fn is_tried(&self) -> bool {
-        self.0.lock().is_some()
+    pub fn await_first(&self) {
+        let deadline = Instant::now() + FIRST_PATIENCE;
+        while Instant::now() < deadline && self.0.lock().is_none() {
+            thread::sleep(Duration::from_millis(10));
+        }
     }
 
-    pub fn latest(&self) -> Vec<Room> {
-        self.0.lock().iter().filter(|it| it.at.elapsed() < OLD).flat_map(|it| it.rooms.clone()).collect()
+    pub fn add_to(&self, report: Report) -> Report {
+        let is_current = |it: &&Answer| it.at.elapsed() < OLD && report.state != GuestState::Stopped;
+        let rooms = self.0.lock().iter().filter(is_current).flat_map(|it| it.rooms.clone()).collect();
+        Report { rooms, ..report }
     }
 }
 

@@ -15,6 +15,7 @@ use spanvm_watch::{Findings, Top};
 
 use super::monitor::Monitor;
 use super::profile::PIECE;
+use super::rooms::Rooms;
 use crate::{Error, Subject};
 
 const ROWS: usize = 40;
@@ -22,6 +23,7 @@ const KEY_PATIENCE: Duration = Duration::from_millis(200);
 
 struct Viewer {
     monitor: Monitor,
+    rooms: Rooms,
     symbols: Symbols,
 }
 
@@ -31,8 +33,13 @@ pub fn top(subject: Subject) -> Result<(), Error> {
         Subject::State(state) => state.run()?.sources,
         Subject::Cluster { .. } => Sources::default(),
     };
-    let mut viewer = Viewer { symbols: Symbols::load(&sources), monitor: Monitor::start(subject, true)? };
+    let mut viewer = Viewer {
+        symbols: Symbols::load(&sources),
+        monitor: Monitor::start(subject.clone(), true)?,
+        rooms: Rooms::start(subject),
+    };
     if !io::stdout().is_terminal() {
+        viewer.rooms.await_first();
         return match io::stdout().write_all(viewer.look(0).to_text().as_bytes()) {
             // A reader that has gone has seen enough.
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
@@ -77,7 +84,7 @@ impl Viewer {
     }
 
     fn look(&mut self, scroll: usize) -> Top {
-        let report = self.monitor.look();
+        let report = self.rooms.add_to(self.monitor.look());
         let (nodes, profile) = self.monitor.profiles(&report);
         Top { findings: Findings::new(nodes, &profile, &mut self.symbols, ROWS), report, scroll }
     }
