@@ -208,14 +208,16 @@ impl World {
     }
 
     pub fn can_survive_a_crash(&self) -> bool {
-        let is_protected = |node: &Node| {
+        let is_protected = |(&id, node): (&NodeId, &Node)| {
             let status = node.engine.status().membership;
+            let has_bad_log = node.engine.pool().logs().has_lost_a_log()
+                || self.scenario.setup.frames.loses_logs(self.view.id, id);
             (status.protected || self.view.shape.tolerance.losses() > 1 && status.survives > 0)
                 && status.view == self.view.id
-                // That is a loss too, which the log may not have heard of.
-                && (!node.engine.pool().logs().has_lost_a_log() || status.protected && self.can_be_protected())
+                // That is a loss too, which nobody may have noticed yet.
+                && (!has_bad_log || status.protected && self.can_be_protected())
         };
-        let mut members = self.view.members.iter().map(|member| self.nodes.get(&member.id));
+        let mut members = self.view.members.iter().map(|member| self.nodes.get_key_value(&member.id));
         self.nemesis.disturbances.iter().all(|&until| until < self.now)
             && members.all(|node| node.is_some_and(is_protected))
     }
