@@ -130,13 +130,7 @@ impl Pace {
         self.staged_pages = written_pages;
     }
 
-    /// The next epoch begins with so much of the node's RAM free.
-    pub fn handle_free_pages(&mut self, pages: usize) {
-        self.room.fit(pages);
-        self.limit_pages = self.limit_pages.min(self.room.limit_pages());
-    }
-
-    /// In the epoch that was cut, no node's vCPUs wrote more pages than this.
+    /// In that epoch, no node's vCPUs wrote more pages than this.
     pub fn handle_busiest_writer(&mut self, pages: u64) {
         self.busy_epoch = LONGEST_EPOCH.min(EPOCH_PER_WRITTEN_PAGE * pages.try_into().unwrap_or(u32::MAX));
     }

@@ -4,31 +4,22 @@
 //! lately cost, and some more. The charge falls only while the room is what ends epochs, and creeps back to a whole
 //! page when it is not. A charge that proves too low is raised at once; meanwhile the pool takes the excess from
 //! the cache, or spills it, so a cut never waits.
-//!
-//! The room is what the view plans, or more while the node has RAM to spare, as a home has whose vCPUs run elsewhere.
 
 use spanvm_units::PAGE_BYTES;
 
 /// So a guest that turns from single bytes to whole pages overdraws the room this many times at most, once.
 const MOST_OVERDRAFT: usize = 16;
 const LEAST_CHARGE_BYTES: usize = PAGE_BYTES / MOST_OVERDRAFT;
-/// So even that overdraft takes only half of what is free.
-const FREE_PAGES_PER_ROOM_PAGE: usize = 2 * MOST_OVERDRAFT;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Room {
     pub bytes: usize,
-    planned_pages: usize,
     charge_bytes: usize,
 }
 
 impl Room {
     pub fn new(pages: usize) -> Self {
-        Self { bytes: pages * PAGE_BYTES, planned_pages: pages, charge_bytes: PAGE_BYTES }
-    }
-
-    pub fn fit(&mut self, free_pages: usize) {
-        self.bytes = self.planned_pages.max(free_pages / FREE_PAGES_PER_ROOM_PAGE) * PAGE_BYTES;
+        Self { bytes: pages * PAGE_BYTES, charge_bytes: PAGE_BYTES }
     }
 
     pub fn limit_pages(&self) -> usize {

@@ -208,21 +208,20 @@ impl Checkpoints {
         Ok(epochs.staging())
     }
 
-    /// Ends the running epoch, which was allowed to change so many of this home's pages. Returns the limits for the next.
+    /// Ends the running epoch, which was allowed to change so many of this home's pages. Returns the limit for the next.
     pub fn cut(
         &mut self,
         node: &LocalNode,
         parts: BTreeMap<Part, Saved>,
         written_pages: usize,
         is_quiesced: bool,
-    ) -> &Pace {
+    ) -> usize {
         let (state, now) = (self.0.get_mut(), node.host_time());
         (state.saving, state.cut_at, state.is_quiesced) = (parts, now, is_quiesced);
         state.pace.handle_cut(written_pages, now);
         state.epochs.cut();
         assert_eq!(state.epochs.running(), node.epoch.next());
-        state.pace.handle_free_pages(node.cx.pool.free_pages());
-        &state.pace
+        state.pace.limit_pages()
     }
 
     /// Adds what was in flight at the cut to the checkpoint of the part that it is for.

@@ -339,7 +339,7 @@ impl Dispatcher {
             self.drop_waits_and_pins();
         }
         let (written_pages, is_quiesced) = (self.memory.end_epoch(), self.is_quiescing());
-        let pace = self.checkpoints.cut(&self.node, parts, written_pages, is_quiesced).clone();
+        let write_limit_pages = self.checkpoints.cut(&self.node, parts, written_pages, is_quiesced);
 
         self.node.epoch = self.node.epoch.next();
         self.node.policy.grains.renting.on_cut(self.node.cx.host.now());
@@ -353,7 +353,7 @@ impl Dispatcher {
         if self.node.is_protected() {
             self.node.cpus.revoke_writes(self.node.cx.host.now());
         }
-        self.memory.begin_epoch(&self.node, &pace);
+        self.memory.begin_epoch(&self.node, write_limit_pages);
         if !is_moving {
             self.vcpus.wake_resting(&self.node);
         }

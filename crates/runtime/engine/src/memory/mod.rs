@@ -251,8 +251,8 @@ impl Memory {
 
     /// The next epoch has begun, and no TLB can write. Each shard now *crosses* into it by itself, before anything else
     /// is done with it, so the workers share that work.
-    pub fn begin_epoch(&mut self, node: &LocalNode, pace: &Pace) {
-        self.common.undo.set_limit(node, pace);
+    pub fn begin_epoch(&mut self, node: &LocalNode, write_limit_pages: usize) {
+        self.common.undo.set_limit(node, write_limit_pages);
         *self.shards_to_cross.get_mut() = self.shards.len();
         (0..self.shards.len()).for_each(|shard| node.enqueue(Task::Cross(shard), Rank::Pinning));
     }

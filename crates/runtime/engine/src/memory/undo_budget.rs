@@ -135,9 +135,7 @@ impl UndoBudget {
         std::mem::take(self.written_pages.get_mut())
     }
 
-    pub fn set_limit(&mut self, node: &LocalNode, pace: &Pace) {
-        let pages = pace.limit_pages();
-        self.room_bytes = pace.room_bytes();
+    pub fn set_limit(&mut self, node: &LocalNode, pages: usize) {
         self.limit_pages = if node.cx.pool.is_cramped() { pages.min(self.cramped_pages) } else { pages };
     }
 
