@@ -64,7 +64,7 @@ fn chunks_are_atomic_while_vcpus_move() {
 #[test]
 fn chunks_are_atomic_where_policy_chooses_the_far_pages() {
     let (mut spread, mut free) = (without("gathering"), without(""));
-    (spread.lines, free.lines) = (LineUse::Adaptive, LineUse::Adaptive);
+    (spread.lines, free.lines) = (LineUse::Chunks, LineUse::Chunks);
     let mut coverage = run_all(0..40, Faults::Survivable, Cores::One, Frames::Plenty, spread);
     coverage += run_all(0..30, Faults::Late, Cores::Unequal, Frames::Few, free);
     assert!(coverage.near_chunks > 100 && coverage.stale_chunks > 100);

@@ -284,7 +284,7 @@ fn stop_for_spill(error: SpillError) -> ! {
 /// The heuristics that the environment leaves on.
 fn switches() -> io::Result<Switches> {
     let mut switches = Switches::from_environment().map_err(io::Error::other)?;
-    switches.lines = std::env::var("SPANVM_LINES").unwrap_or_default().parse().map_err(io::Error::other)?;
+    switches.lines = spanvm_policy::LineUse::from_environment().map_err(io::Error::other)?;
     switches.lending =
         std::env::var("SPANVM_LENDING").unwrap_or_default().parse().map_err(io::Error::other)?;
     switches.shuffles = std::env::var_os("SPANVM_SHUFFLE").is_some();

@@ -57,26 +57,34 @@ pub enum Grain {
 pub enum LineUse {
     /// It does not.
     Never,
-    /// When its cache is too small. Spread programs leave the lines at their homes, and use them in chunks.
+    /// When its cache is too small.
     #[default]
     Adaptive,
     /// For three pages in four, and for the others unless they have been bought since they last changed hands. This is for tests.
     Eager,
-    /// As `Adaptive`, but with no chunks. This is for measuring what they are worth: see `journal/chunks.md`.
-    Owned,
+    /// As `Adaptive`, but spread programs leave the lines at their homes, and use them in chunks that commit by value.
+    ///
+    /// It gives a table that fits in no node the cores of all. It is off because no assembler has yet finished sooner with it, and a
+    /// busy host slows it much. Turn it on for threads that only update one large table. See `journal/assemblers-on-chunks.md`.
+    Chunks,
     /// As `Eager`, in chunks. This is for tests.
     EagerChunks,
 }
 
 impl LineUse {
+    /// What `SPANVM_LINES` asks for.
+    pub fn from_environment() -> Result<Self, String> {
+        std::env::var("SPANVM_LINES").unwrap_or_default().parse()
+    }
+
     /// Whether lines may be used in chunks.
     pub fn are_in_chunks(self) -> bool {
-        matches!(self, Self::Adaptive | Self::EagerChunks)
+        matches!(self, Self::Chunks | Self::EagerChunks)
     }
 
     /// Whether vCPUs may run chunks, where they are now.
     pub fn allows_chunks(self, are_gathered: bool) -> bool {
-        self == Self::EagerChunks || self == Self::Adaptive && !are_gathered
+        self == Self::EagerChunks || self == Self::Chunks && !are_gathered
     }
 
     fn is_eager(self) -> bool {
@@ -297,7 +305,7 @@ impl Grains {
 
     /// Only programs run in chunks, so a guest that has none owns its lines.
     fn may_use_chunks(&self) -> bool {
-        self.usage == LineUse::Adaptive && self.has_programs.load(Relaxed)
+        self.usage == LineUse::Chunks && self.has_programs.load(Relaxed)
     }
 
     /// Says whether the page has just been bought.
@@ -386,9 +394,11 @@ impl std::str::FromStr for LineUse {
             "never" => Ok(Self::Never),
             "adaptive" => Ok(Self::Adaptive),
             "eager" => Ok(Self::Eager),
-            "owned" => Ok(Self::Owned),
+            "chunks" => Ok(Self::Chunks),
             "eager-chunks" => Ok(Self::EagerChunks),
-            _ => Err(format!("lines are used never, adaptive, owned, eager or eager-chunks, and not {name}")),
+            _ => {
+                Err(format!("lines are used never, adaptive, chunks, eager or eager-chunks, and not {name}"))
+            }
         }
     }
 }
