@@ -13,7 +13,9 @@ and a chunk takes none.
 | `spanvm-sim --work threads` | At each commit, the plain interpreter runs the same instructions on the ledger's memory. Registers and near pages must agree. | Eight tests, 120 CPU-seconds |
 | `sim/tests/exhaustive/chunks.rs` | Two homes with their directories, two or three chunks, a cut, a new view, and a node that takes a page whole. Commits are atomic, checkpoints are exact, and nothing is deadlocked. | 30 CPU-seconds |
 | `jit/tests/translator/chunks.rs` | On any lines for which a proposal holds, the plain interpreter gives the chunk's registers and the proposal's stores. Counters are moved to both ends of their slack. | 40,000 programs, interpreted and translated |
-| `make test-chunks` | Linux on four real nodes that fail: litmus tests, signals, `mmap`, `mprotect`, `fork`, rewritten code, and the k-mer counter on skewed reads. | Four runs, three minutes on four cores |
+| `spanvm-verify`'s four scenarios in chunks | Linux on four real nodes that fail: litmus tests, signals, `mmap`, `mprotect`, `fork`, rewritten code, and the k-mer counter on skewed reads. | Four runs, three minutes on four cores |
+| `spanvm-verify steered-counter` | The same counter with default settings, on capped nodes. Each fault waits until the nodes have chosen chunks. | 140 s on four cores |
+| `tests/defects/run chunks` | Direct I/O to and from far pages, spin locks, futexes, reused memory, and a spilled guest, through a suspension, a drain and a kill. | Two minutes |
 
 **The replay does not look at proposals.** Applying a chunk's proposal to the ledger would be cheaper, but a wrong footprint would then be wrong on
 both sides. The replay leaves its own stores in the ledger, so a home that applies anything else is caught at the page's next use.
@@ -61,5 +63,6 @@ Three things were mended.
 - The simulator runs a slice at a time, so only the real scenarios reach races between a node's threads. `checks/interleavings` does not cover guards or the far pages' lock.
 - The exhaustive search has one narrow word at each home, always has room for undo, and finds deadlock but not livelock.
 - The counter's digest is compared with that of one thread in the same guest. Only the number of k-mers and their total are known beforehand.
-- The real scenarios use `eager-chunks` alone, and no check aims DMA at a page under an open chunk.
-- `make test` leaves the real scenarios out. They should join it before chunks are on by default.
+- `steered-counter` commits only some hundred chunks on four cores, where the vCPUs are gathered nearly all the time.
+- `make test` leaves out `steered-counter` and `tests/defects/chunks`. Both wait for what the nodes choose, and one run of `chunks-beside-calls` took 90 s for no known reason.
+- No check reads a share into a far page.

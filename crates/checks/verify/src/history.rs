@@ -87,6 +87,15 @@ impl Status {
         self.nodes.iter().filter(|member| member.vcpus_now > 0).count() == 1
     }
 
+    /// Whether the vCPUs are spread, and some member has committed chunks since an earlier status.
+    pub fn runs_chunks_since(&self, earlier: &Self) -> bool {
+        let chunks = |member: &Member| member.dials.as_ref()?.counts.get("chunks").copied();
+        let has_more = |(now, then): (&Member, &Member)| {
+            now.id == then.id && chunks(then).is_some() && chunks(now) > chunks(then)
+        };
+        !self.is_gathered() && self.nodes.iter().zip(&earlier.nodes).any(has_more)
+    }
+
     /// How much is left to rebuild and to seed, if every member has said.
     pub fn rebuild_bytes(&self) -> Option<u64> {
         self.nodes.iter().map(|member| Some(member.dials.as_ref()?.rebuild_bytes)).sum()

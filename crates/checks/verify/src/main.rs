@@ -19,7 +19,7 @@ const CORES_PER_JOB: usize = 6;
 /// Runs guests on real nodes, injects faults, and exits 0 only if every promise in docs/promises.md held.
 #[derive(Parser)]
 struct Arguments {
-    /// The scenarios to run [default: all]
+    /// The scenarios to run [default: all but steered-counter, which needs a quiet host]
     #[arg(value_parser = scenario)]
     scenarios: Vec<Scenario>,
     /// Chooses the faults, their victims and their moments [default: random]
@@ -92,7 +92,8 @@ fn verify(arguments: Arguments) -> Result<bool> {
         return Ok(planted::hunt(&campaign, names) == 0);
     }
 
-    let scenarios = if arguments.scenarios.is_empty() { SCENARIOS } else { &arguments.scenarios };
+    let usual = Vec::from_iter(SCENARIOS.iter().copied().filter(|scenario| !scenario.needs_quiet_host()));
+    let scenarios = if arguments.scenarios.is_empty() { &usual } else { &arguments.scenarios };
     let spread = |&scenario: &Scenario| if arguments.spread { scenario.kept_spread() } else { scenario };
     let scenarios: Vec<_> = scenarios.iter().map(spread).collect();
     let time = Duration::try_from_secs_f64(arguments.minutes * 60.0).context("--minutes")?;

@@ -53,6 +53,8 @@ pub(crate) struct Nemesis {
     pub aims_at_gathered: bool,
     /// Whether each fault waits until a join has brought the second parity back.
     pub aims_at_two_parities: bool,
+    /// Whether it waits until they are spread, and run chunks.
+    pub aims_at_chunks: bool,
     pub recoveries: Vec<Recovery>,
     /// The node that has good cause to stop by itself.
     pub may_stop: Option<usize>,
@@ -84,6 +86,9 @@ impl Nemesis {
         let victim = self.choose(fault.target, &status);
         let other = (victim + self.random.random_range(1..self.cluster.size())) % self.cluster.size();
         self.linger(0..1200)?;
+        if self.aims_at_chunks {
+            self.await_chunks()?;
+        }
         self.recorder.record(Event::Fault(fault));
         if fault.kind.ends_the_job() {
             self.ledger = None;
@@ -420,6 +425,15 @@ impl Nemesis {
         self.wait("the vCPUs to be gathered", 3 * PATIENCE, |it| {
             thread::sleep(STATUS_POLL);
             Ok(it.cluster.status()?.is_gathered())
+        })
+    }
+
+    fn await_chunks(&mut self) -> Result<()> {
+        let mut last = self.cluster.status()?;
+        self.wait("the vCPUs to run chunks", LONG_PATIENCE, |it| {
+            thread::sleep(STATUS_POLL);
+            let before = std::mem::replace(&mut last, it.cluster.status()?);
+            Ok(last.runs_chunks_since(&before))
         })
     }
 

@@ -64,6 +64,7 @@ pub fn run(subject: &Subject, scenario: &Scenario, seed: u64, folder: &Path) -> 
         random,
         aims_at_gathered: scenario.paths.contains(&"gathered"),
         aims_at_two_parities: scenario.paths.contains(&"lost_in_repair"),
+        aims_at_chunks: scenario.paths.contains(&"in_chunks"),
         recoveries: Vec::new(),
         may_stop: None,
         repairs: 0,

@@ -100,6 +100,8 @@ const MONITORED: Shape = Shape { is_monitored: true, round_trip_us: Some(10_000)
 const SLOW_TO_NOTICE: Shape = Shape { without: Some("keepalives"), ..STRIPED };
 /// The guest is larger than all of its nodes' RAM.
 const SPILLING: Shape = Shape { node_disk: Some("64M"), ..shape(4, 8, "64M", "12M") };
+/// The counter outgrows any one node, and gathered vCPUs have a single core.
+const CAPPED_LINUX: Shape = Shape { cores: Some(1), lines: Some("chunks"), ..shape(5, 5, "256M", "74M") };
 
 const RACE: Workload = Toy("test=race");
 /// Its vCPUs seldom need each other, so it would run on across a cut unless it is frozen.
@@ -229,9 +231,11 @@ pub const SCENARIOS: &[Scenario] = {
             "runahead_instructions",
             "scout_findings",
         ]),
+        scenario("steered-counter", SkewedLinux(33_000), CAPPED_LINUX, Listed(&[Kill, LongPause, Isolate]))
+            .reaching(&["in_chunks", "stale_chunks", "gatherings"]),
         scenario(
             "chunk-counter",
-            SkewedLinux,
+            SkewedLinux(4096),
             spread(in_chunks(PAIRED_LINUX)),
             Listed(&[Kill, LongPause, Isolate]),
         )
@@ -470,6 +474,11 @@ impl Scenario {
     /// The same with no gathering, unless that is what it is for.
     pub fn kept_spread(self) -> Self {
         if self.paths.contains(&"gatherings") { self } else { Self { shape: spread(self.shape), ..self } }
+    }
+
+    /// Whether it waits for the nodes to choose chunks, which they need not do on a loaded host.
+    pub fn needs_quiet_host(&self) -> bool {
+        self.paths.contains(&"in_chunks")
     }
 
     /// The scenario of that name.

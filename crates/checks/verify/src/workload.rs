@@ -92,13 +92,12 @@ $@ && touch enough && wait $!
 
 /// Runs its arguments beside the counter on skewed reads: a fifth of them are one line, a fifth are eight, and so on. The
 /// k-mers' number and total are known, and eight threads must get the digest that one gets.
-fn beside_skewed_counter() -> String {
-    const LINES: u32 = 4096;
-    let (bases, distinct, total) = (LINES * 100, LINES * 70, LINES * 70 * 5);
+fn beside_skewed_counter(lines: u32) -> String {
+    let (bases, distinct, total) = (lines * 100, lines * 70, lines * 70 * 5);
     format!(
         r#"
 head -c {bases} /dev/urandom | tr '\000-\377' '[A*64][C*64][G*64][T*64]' | fold -w 100 >part
-for lines in 1 8 64 512 {LINES}; do head -n $lines part | shuf $([ $lines = {LINES} ] || echo -r) -n {LINES}; done >reads
+for lines in 1 8 64 512 {lines}; do head -n $lines part | shuf $([ $lines = {lines} ] || echo -r) -n {lines}; done >reads
 wrong() {{ echo "WRONG $(<census), not $1"; exit 1; }}
 ./kmers reads 1 census && grep '^distinct={distinct} total={total} ' census >right || wrong '{distinct} and {total}'
 while [ ! -e enough ]; do
@@ -134,8 +133,8 @@ pub enum Workload {
     OverflowingLinux,
     /// The same, and each count must be right.
     CountingLinux,
-    /// The same, on reads of which a few are very common.
-    SkewedLinux,
+    /// The same, on reads of which a few are very common, among so many different ones.
+    SkewedLinux(u32),
     /// The witness, beside `guest/races` with these arguments.
     RacingLinux(&'static str),
     /// The witness, beside `guest/ballast` and a busy loop for each vCPU.
@@ -194,7 +193,7 @@ impl Workload {
             Self::ThrashingLinux => Some((guests.join("kmers"), beside_counter(1, 12))),
             Self::OverflowingLinux => Some((guests.join("kmers"), beside_counter(5, 3))),
             Self::CountingLinux => Some((guests.join("kmers"), beside_checked_counter(10_000, 2))),
-            Self::SkewedLinux => Some((guests.join("kmers"), beside_skewed_counter())),
+            Self::SkewedLinux(lines) => Some((guests.join("kmers"), beside_skewed_counter(lines))),
             Self::RacingLinux(arguments) => Some((guests.join("races"), beside_races(arguments))),
             Self::BusyLinux => Some((guests.join("ballast"), BESIDE_BUSY_LOOPS.into())),
             Self::ReadingLinux => Some((READS_FILE.into(), BESIDE_READER.into())),

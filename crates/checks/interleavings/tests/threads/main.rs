@@ -23,6 +23,7 @@ mod slot;
 #[path = "../../../../base/sync/src/world_lock.rs"]
 mod world_lock;
 
+mod minding;
 mod scheduling;
 mod sleeping;
 mod slots;

@@ -17,7 +17,7 @@ use crate::atomic::AtomicUsize;
 use crate::atomic::Ordering::SeqCst;
 use crate::scheduler::{Rank, Runner, Scheduler, Task};
 
-const WORKERS: usize = 2;
+pub const WORKERS: usize = 2;
 const VCPUS: usize = 4;
 /// Enough slices for a worker to come to a look at the other's queue.
 const SLICES: usize = 12;
@@ -42,6 +42,20 @@ pub mod context {
     }
 }
 
+pub fn scheduler_for(vcpus: usize) -> Scheduler {
+    let me = Member {
+        id: NodeId(1),
+        address: (Ipv4Addr::LOCALHOST, 1).into(),
+        pid: 0,
+        budget_pages: 4096,
+        spill_pages: u32::MAX,
+        file_system: 0,
+    };
+    let view = first_view(Shape::new(vcpus as u16, 64, 1, false), vec![me]).expect("the guest fits");
+    let cx = context::Context { me: me.id, host: context::Host, switches: Switches::default() };
+    Scheduler::new(&cx, &view, Epoch(1), vcpus)
+}
+
 struct Node {
     scheduler: Scheduler,
     /// For each vCPU, how many slices it has had, and how many tasks it has.
@@ -52,18 +66,8 @@ struct Node {
 
 impl Node {
     fn new() -> Self {
-        let me = Member {
-            id: NodeId(1),
-            address: (Ipv4Addr::LOCALHOST, 1).into(),
-            pid: 0,
-            budget_pages: 4096,
-            spill_pages: u32::MAX,
-            file_system: 0,
-        };
-        let view = first_view(Shape::new(VCPUS as u16, 64, 1, false), vec![me]).expect("the guest fits");
-        let cx = context::Context { me: me.id, host: context::Host, switches: Switches::default() };
         let (slices, tasks, other_tasks_done) = Default::default();
-        Self { scheduler: Scheduler::new(&cx, &view, Epoch(1), VCPUS), slices, tasks, other_tasks_done }
+        Self { scheduler: scheduler_for(VCPUS), slices, tasks, other_tasks_done }
     }
 
     fn queue(&self, slot: usize, runner: Option<&mut Runner>) {

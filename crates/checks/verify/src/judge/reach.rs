@@ -37,11 +37,12 @@ const COUNTS: &[&str] = &[
     "scout_findings",
     "chunks",
     "stale_chunks",
+    "held_chunks",
     "followed_loads",
 ];
 
 /// How often each path was taken. Beside the nodes' counts, it has the faults that struck soon after `status` showed
-/// the vCPUs `spread` or `gathered`, and a `hub`, and the states in which second faults found the guest.
+/// the vCPUs `spread`, `in_chunks` or `gathered`, and a `hub`, and the states in which second faults found the guest.
 #[derive(Debug, Clone, Default)]
 pub struct Reach(BTreeMap<&'static str, u64>);
 
@@ -56,6 +57,12 @@ impl Reach {
         for status in episodes(evidence).filter_map(|episode| statuses(episode.before).next_back()) {
             reach.add(if status.is_gathered() { "gathered" } else { "spread" }, 1);
             reach.add("hub", has_hub(status).into());
+        }
+        for episode in episodes(evidence) {
+            let mut latest = statuses(episode.before).rev();
+            let pair = latest.next().zip(latest.next());
+            reach
+                .add("in_chunks", pair.is_some_and(|(last, earlier)| last.runs_chunks_since(earlier)).into());
         }
         for states in episodes(evidence).filter_map(|episode| second_faults_states(&episode, evidence.cpus)) {
             states.into_iter().for_each(|(state, is_so)| reach.add(state, is_so.into()));
