@@ -65,6 +65,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [lone-threads](lone-threads.md) | Where a lone thread spends its time, and fetching what an array of pointers leads to. |
 | [remote-runahead](remote-runahead.md) | Finding a gathered thread's lines on the other nodes' cores. |
 | [chunks](chunks.md) | Shared tables on every node's cores, by chunks that commit by value. |
+| [assemblers-on-chunks](assemblers-on-chunks.md) | What made chunks twice as fast, and why they are still off. |
 | [split-lines](split-lines.md) | A writer for each word of a line that is shared falsely. |
 | [first-touch](first-touch.md) | What a blank page costs, and leases that let a node skip clearing it. |
 | [spin-locks](spin-locks.md) | Why `pthread_spin_lock` starved all but one thread. |

@@ -3,19 +3,23 @@
 **The problem.** [Chunks](chunks.md) were right, and gained nothing from start to end. A timeline showed why: the vCPUs were gathered for most of idba's run,
 and where they did run chunks they reached half of the prototype's speed.
 
-**The choice.** Chunks are the default. Steering still chooses between them and gathering, phase by phase, because neither wins everywhere.
+**The choice.** Chunks stay off by default. They became twice as fast in a small shape, and were the default from 976f3ad1 to 64dcc953, but no assembler has finished sooner with them.
+With `SPANVM_LINES=chunks`, steering chooses between them and gathering, phase by phase, because neither wins everywhere.
 
 ## From start to end
 
 Ten protected nodes of three cores and 20 vCPUs, on a machine that ran nothing else:
 `spanvm-bench assemble --genome coli --figure vs-qemu --runs 1 --seed 1 --job JOB --guest-mib MIB`.
 
-| Seconds | QEMU | 7e5a5e8, without chunks | Chunks, with the first three changes below |
-|---|---|---|---|
-| idba, 768 MiB | 136 | not run; a5f9634 took 553 to 664 | over 520 |
-| abyss, 2,816 MiB | 114 | 559 | over 520 |
-| minia, 1,472 MiB | 94 | not run | 128 |
-| The counter, tight (`--figure kmers`) | 4.8 | 77 | 67, 46 |
+| Seconds, single runs | QEMU | 7e5a5e8, without chunks | 976f3ad1, with chunks | ed6f9b6e, with chunks and all of the changes below |
+|---|---|---|---|---|
+| idba, 768 MiB | 136 | not run | over 520, at 416 of some 434 G instructions | over 540, at 259 G |
+| abyss, 2,816 MiB | 114 | 559 | over 520 | over 540, at 87 G |
+| minia, 1,472 MiB | 94 | not run | 128 | not run |
+| The counter, tight (`--figure kmers`) | 4.8 | 77 | 67, 46 | 155 |
+
+Both builds with chunks were timed just before their commits were rebased. The last column does not compare with the others. Its host was busy: the machine's cores waited for it for 7 to 9% of the time. We also asked for metrics every few seconds, which
+in that build ran a command in the guest. A chunk waits for the slowest of nine homes, so we suspect that a stolen core costs chunks far more than it costs gathered vCPUs. That is untested.
 
 ## The roofline
 
@@ -46,14 +50,19 @@ With dwelling, fetching the next line on a blocking miss and a runahead twice as
   with a back-off, undid about as many instructions as it committed. It is in 6f03641e, and d5983447 removes it.
 - **Dwelling, at first,** bought the pages of locks and shared counters. Atomic accesses no longer count, and a page that is dwelt on again at once stays far.
 - **Lending harts** gained nothing beside chunks. Thin LTO with x86-64-v2 gained 3%, and was not kept.
-- **Pricing a batch above a single miss** helps the graph walk, and costs idba's refreshing phase, which fell from 245 to 179 MIPS with 54% of its lines fetched singly.
+- **Pricing a batch above a single miss** leaves idba's refreshing phase at 179 MIPS, with 54% of its lines fetched singly. With the deepest plan forced, it did 245.
 - **Chunks for abyss's later phases** do 300 MIPS, far below gathering. Steering must leave them.
-- **Making chunks the default livelocked nodes with 32 vCPUs or more,** until it was mended. The chunks' TLBs doubled the count, and a set of TLBs then named a hart's own as in its way.
+- **Making chunks the default before timing them** livelocked nodes with 32 vCPUs or more. TLBs share the bits of a set, which then named a hart's own as in its way.
+  That is mended, but each fill still locks one chunk TLB for every 32 vCPUs: the test of 4,096 vCPUs took over 170 s for 32.
+- **An undo room that grows with a home's free RAM.** Gathered, abyss loads at 120 MIPS on ten nodes and at 2,000 to 2,900 on five larger ones. A home's undo allowed 2,634 pages an epoch, of the
+  6,300 that it writes, so that looked like the cause. With a room of 1/32 of the free RAM it did 130 to 200, on ten nodes of two cores, and was still fetching lines. With lines off, the nodes evicted 20,000 pages a second, so
+  the hub's cache is the next suspect. It is in 45467595, and c823b9ea removes it.
+- **Tuning in phases of six seconds on five nodes.** The gains were real there, and say little of ten nodes, where a batch is split twice as many ways and steering is free.
 
 ## What is left
 
 - Ten nodes are bound by messages, at 750,000 a second. They did 870 to 1,170 MIPS in the second pass before the deeper runahead, which is hardly more than five.
-- Gathered, abyss loads at 120 MIPS, because a home's undo allows 2,634 pages an epoch and it writes 6,300. With ample undo it did 2,000 to 2,900.
+- abyss's filter is 192 MiB and its hub has 384, yet it loads by the line. Finding out why is worth more than any other step for that job.
 - The counter spends about 10 s before it reaches chunks.
 - A pass, its rounds, the real run and the commit take turns, though a node has a core to spare. They could overlap.
 - Runahead learns anew after each move of the vCPUs.

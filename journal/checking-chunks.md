@@ -14,7 +14,7 @@ and a chunk takes none.
 | `sim/tests/exhaustive/chunks.rs` | Two homes with their directories, two or three chunks, a cut, a new view, and a node that takes a page whole. Commits are atomic, checkpoints are exact, and nothing is deadlocked. | 30 CPU-seconds |
 | `jit/tests/translator/chunks.rs` | On any lines for which a proposal holds, the plain interpreter gives the chunk's registers and the proposal's stores. Counters are moved to both ends of their slack. | 40,000 programs, interpreted and translated |
 | `spanvm-verify`'s four scenarios in chunks | Linux on four real nodes that fail: litmus tests, signals, `mmap`, `mprotect`, `fork`, rewritten code, and the k-mer counter on skewed reads. | Four runs, three minutes on four cores |
-| `spanvm-verify steered-counter` | The same counter with default settings, on capped nodes. Each fault waits until the nodes have chosen chunks. | 140 s on four cores |
+| `spanvm-verify steered-counter` | The same counter with `SPANVM_LINES=chunks` and free steering, on capped nodes. Each fault waits until the nodes have chosen chunks. | 140 s on four cores |
 | `tests/defects/run chunks` | Direct I/O to and from far pages, spin locks, futexes, reused memory, and a spilled guest, through a suspension, a drain and a kill. | Two minutes |
 
 **The replay does not look at proposals.** Applying a chunk's proposal to the ledger would be cheaper, but a wrong footprint would then be wrong on
