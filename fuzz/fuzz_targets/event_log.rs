@@ -47,6 +47,7 @@ libfuzzer_sys::fuzz_target!(|edits: Vec<Edit>| {
 fn status() -> GuestStatus {
     let (view, epoch) = (ViewId(2), Epoch(7));
     GuestStatus {
+        has_unspent_snapshot: false,
         suspension: Default::default(),
         spent_through: None,
         client: None,
