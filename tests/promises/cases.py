@@ -359,6 +359,22 @@ RULES = [
         await grep -qx 12 log; sleep .$(($(cat seed) % 1000)); kill -KILL $(nodes); wait $client; spanvm cp --state s /job/out kept; is $? 0
         [ $(ls kept | sort -n | tail -1) -ge $(tail -1 log) ] || no "a synced file is missing"; for i in $(ls kept); do seq $i 30000 | cmp - kept/$i || exit 1; done"""),
     ("refusals", r"""timeout 20 spanvm run --cpus 513 --memory 2G -- true; is $? 125"""),
+    ("generation", r"""cluster 3; truncate -s 1M d; mkfifo go; export XDG_STATE_HOME=$PWD/home; mount -t tmpfs none /var/tmp
+        spanvm run $on --state s --memory 128M --disk d -- sh -c 'for age in old new; do echo $age | dd of=/dev/vdb conv=fsync status=none; echo $age; read go; done' <>go >log & client=$!
+        await grep -q old log; sleep 2; mkdir backup; cp -a --sparse=always s n? home .d.generation /var/tmp backup || exit 1
+        echo >go; await grep -q new log; sleep 2; kill -KILL $client ${pid[@]}; wait
+        rm -r s n? home .d.generation /var/tmp/*; mv backup/tmp/* /var/tmp; mv backup/* backup/.d.generation .
+        spanvm recover-disk --from n1 --from n2 --from n3 --to d; is $? 125; up 1 2 3
+        for command in 'recover-disk --state s' 'stop --force --state s' 'recover-disk --state s' 'cp --state s /job/out kept'; do spanvm $command; is "$? $command" "125 $command"; done
+        cmp -n 3 d /dev/zero || exit 1; spanvm recover-disk --state s --stale --to asked; is "$? $(head -c 3 asked)" '0 old'"""),
+    ("removed-folders", r"""cluster 3; truncate -s 1M d; mkfifo go
+        spanvm run $on --state s --memory 128M --disk d -- sh -c "$mark; echo a >out/a; sync; echo up; read go; while :; do date >f; sync; done" <>go >log & client=$!
+        await grep -q up log; rm -rf n?; echo >go; wait $client; is $? 125; kill -KILL ${pid[@]}; wait; up 1 2 3
+        spanvm cp --state s /job/out kept; is "$? $(cat kept/a)" '0 a'; ! cmp -s -n 4 d /dev/zero || spanvm recover-disk --state s; is "$(head -c 4 d)" kept"""),
+    ("rack", r"""cluster 3; begin $on --memory 128M -- bash -c 'trap "echo told" TERM; echo up; sleep 8 & wait; echo on'
+        kill -TERM $client; sleep 1; kill -TERM ${pid[@]}; wait $client; is $? 75; wait; up 1 2 3; spanvm resume --state s >>log; is "$? $(xargs <log)" '0 up on'"""),
+    ("disk-kept", r"""spanvm run --state s $three --out o -- sh -c 'seq 9999 >beside; : >out/log' 2>err
+        grep -q spanvm: err || no "nothing was said"; spanvm cp --state s /job/beside kept; is $? 0; seq 9999 | cmp - kept/beside"""),
 ]
 
 ESCAPES = [

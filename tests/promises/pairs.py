@@ -81,6 +81,24 @@ def third_at_output(guest):
     guest.fact("output-protected", True, "a third loss was survived")
 
 
+def hung_parity(guest):
+    """A disk hangs under a second parity and no replica. What is made anew must then serve two losses."""
+    bad = guest.random.choice([server for server in guest.servers if server not in guest.holders("disk")])
+    strike(guest, "a second parity's disk hangs", "nothing")
+    failovers = guest.status["failovers"]
+    bad.disk.hang(), rest(guest, 12, 14), faults.mend(guest)
+    guest.see("parity-disk", "the second parity to be back", lambda now: now["survives"] == 2, 60)
+    guest.fact("parity-disk", guest.status["failovers"] == failovers, "the hung disk cost a node")
+    power_strip(guest)
+
+
+def loss_and_return(guest):
+    """Four nodes have no room for a second parity, so the fifth must bring it back."""
+    faults.kill(guest), faults.mend(guest)
+    guest.see("two-by-default", "the second parity to be back", lambda now: now["survives"] == 2, 30)
+    guest.fact("two-by-default", True, "the second parity came back"), power_strip(guest)
+
+
 def left_alone(guest):
     two = choose(guest)
     strike(guest, "partition, until the two are evicted unasked", "freeze", *two)
@@ -98,8 +116,10 @@ def halves(guest):
 
 def scenario(menu, *flags, **shape):
     def run(setting):
-        guest = Linux(setting, **{"nodes": 6, "memory": "192M", "protection": ["--second-parity"], **shape})
-        guest.begin(64, *flags), inflict(guest, menu, setting.seconds), guest.finish()
+        guest = Linux(setting, **{"nodes": 6, "memory": "192M", **shape})
+        guest.begin(64, *flags), guest.see("two-by-default", "two losses to be survivable", lambda now: now["survives"] == 2, 60)
+        guest.fact("two-by-default", True, "two losses would be survived")
+        inflict(guest, menu, setting.seconds), guest.finish()
     return run
 
 
@@ -107,7 +127,10 @@ stopped = evicted("two stopped, and evicted", lambda cluster, two: [server.signa
 parted = evicted("partition, and two evicted", lambda cluster, two: cluster.cut(two))
 ALL = {
     "pairs": scenario([power_strip, stopped, loss_in_repair, third_at_output, faults.kill]),
-    "pairs-spread": scenario([power_strip, parted, loss_in_repair], nodes=5, SPANVM_NO_GATHER="1", SPANVM_LINES="eager"),
+    "pairs-spread": scenario([power_strip, parted, loss_in_repair], nodes=5, protection=["--second-parity"], SPANVM_NO_GATHER="1", SPANVM_LINES="eager"),
+    "pairs-chunks": scenario([power_strip, parted, loss_in_repair], nodes=5, SPANVM_NO_GATHER="1", SPANVM_LINES="eager-chunks"),
+    "pairs-in-folders": scenario([power_strip, loss_in_repair, hung_parity], nodes=5, memory="384M"),
+    "pairs-again": scenario([loss_and_return], nodes=5, memory="448M"),
     "pairs-disks": scenario([two_replicas(0.7), two_replicas(3)]),
     "pairs-unasked": scenario([left_alone, halves], "--evict-after", EVICT_AFTER_S),
 }
