@@ -185,4 +185,4 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [narrowed-tests](narrowed-tests.md) | Tests that still passed, but had come to check less. |
 | [timing-from-outside](timing-from-outside.md) | Timing one step of a job, and the longest wait of any vCPU, by the clock of the host. |
 | [lost-data](lost-data.md) | Why a planted bug in parity hung the guest, and the scenario that makes it give a wrong answer. |
-| [outside-checks](outside-checks.md), [second-check](second-check.md), [third-check](third-check.md), [fourth-check](fourth-check.md), [fifth-check](fifth-check.md), [sixth-check](sixth-check.md), [seventh-check](seventh-check.md), [eighth-check](eighth-check.md), [ninth-check](ninth-check.md), [tenth-check](tenth-check.md) | The promises, checked in ten separate reviews, by a check that was written without sight of the code. |
+| [outside-checks](outside-checks.md), [second-check](second-check.md), [third-check](third-check.md), [fourth-check](fourth-check.md), [fifth-check](fifth-check.md), [sixth-check](sixth-check.md), [seventh-check](seventh-check.md), [eighth-check](eighth-check.md), [ninth-check](ninth-check.md), [tenth-check](tenth-check.md), [eleventh-check](eleventh-check.md) | The promises, checked in eleven separate reviews, by a check that was written without sight of the code. |
