@@ -14,8 +14,8 @@ use crate::random::*;
 
 const PROGRAMS: u64 = 23;
 const CASES_PER_PROGRAM: usize = 2000;
-/// RV64I, M, A, F, D, C, Zicsr, Zifencei, `pause`, and the supervisor's three.
-const OPCODES: usize = 52 + 13 + 22 + 30 + 32 + 36 + 6 + 1 + 1 + 3;
+/// RV64I, M, A, F, D, C, Zba, Zbb, Zbs, Zicsr, Zifencei, `pause`, and the supervisor's three.
+const OPCODES: usize = 52 + 13 + 22 + 30 + 32 + 36 + 8 + 24 + 8 + 6 + 1 + 1 + 3;
 
 #[test]
 fn ten_million_random_instructions_give_the_same_results_as_on_qemu() {
