@@ -80,7 +80,7 @@ fn shell_has_a_terminal_of_the_users_size() {
     let _run = start(&sandbox, "", IDLE);
     let shell = terminal.start(&sandbox, &sandbox.spanvm("exec"));
     terminal.expect("/job# ");
-    terminal.press("stty size; until [ \"$(stty size)\" = '40 120' ]; do sleep 0.1; done; echo $((6 * 7))nd; sleep 9999\r");
+    terminal.press("stty size; until [ \"$(stty size)\" = '40 120' ]; do sleep 0.1; done; sh -c 'echo $((6 * 7))nd; exec sleep 9999'\r");
     terminal.expect("30 100");
     terminal.resize(40, 120);
     terminal.expect("42nd");

@@ -63,7 +63,7 @@ impl Tally {
 fn run_here(program: &Program, ram: Ram, tally: &mut Tally) -> Vec<u8> {
     let mut opcode_at = vec![None; (LOG - RAM_BASE) as usize / 2];
     for site in &program.sites {
-        opcode_at[(site.address - RAM_BASE) as usize / 2] = Some(site.opcode as u8);
+        opcode_at[(site.address - RAM_BASE) as usize / 2] = Some(site.opcode as u16);
     }
     ram.write(RAM_BASE, &program.image);
     let mut machine = Machine::new(ram, ENTRY);
