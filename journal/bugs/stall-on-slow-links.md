@@ -28,7 +28,11 @@ And on any link, a planned view waits for no grace once a node has stopped for i
 
 In four runs of the script in a row, the longest waits were 3.5, 3.3, 3.8 and 3.6 s. The machine's load was 55 to 71, on 32 cores.
 
-**Test.** `tests/defects/stalls/stall-on-slow-links`. The parts have tests in `policy/tests/{grace,steering,working_set}.rs` and `protection/tests/{pace,hold}.rs`. Credit on a slow link has only the script.
+**Test.** `tests/defects/stalls/stall-on-slow-links`. The parts have tests in `policy/tests/{grace,steering,working_set}.rs` and `protection/tests/pace.rs`. Credit on a slow link has only the script.
+
+The script gives `--unprotected-output`, with the same faults, timing and limit. Its losses come before the second parity is back, and leave the guest unprotected for 5 to 7 s.
+Output used to leave meanwhile, and by default it now waits. So with default settings the worst wait was 6.7 s, and with the flag 4.0 and 4.4 s.
+`held-output-on-slow-links` keeps the default case, as an expected failure.
 
 **Cost.** A new protocol version. The rest applies where a round trip takes a millisecond or more, or [the host is loaded](stall-on-loaded-host.md).
 
