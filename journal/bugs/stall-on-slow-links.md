@@ -32,7 +32,8 @@ In four runs of the script in a row, the longest waits were 3.5, 3.3, 3.8 and 3.
 
 The script gives `--unprotected-output`, with the same faults, timing and limit. Its losses come before the second parity is back, and leave the guest unprotected for 5 to 7 s.
 Output used to leave meanwhile, and by default it now waits. So with default settings the worst wait was 6.7 s, and with the flag 4.0 and 4.4 s.
-`held-output-on-slow-links` keeps the default case, as an expected failure.
+`held-output-on-slow-links` keeps the default case, as an expected failure. A separate review found that less strict, so `spare-parity-on-slow-links` holds default settings to 5 s
+wherever a parity is to spare. Its worst waits were 3.1 and 2.4 s. No test yet bounds held output by the repair's floor, as that review also asked.
 
 **Cost.** A new protocol version. The rest applies where a round trip takes a millisecond or more, or [the host is loaded](stall-on-loaded-host.md).
 
