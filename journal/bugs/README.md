@@ -251,7 +251,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [stall-behind-held-output](stall-behind-held-output.md) | A spread guest's wait can span two failovers | **open** |
 | [stall-on-loaded-host](stall-on-loaded-host.md) | On a host with five busy loops for each core, a stream stands still for over 5 s | **open** |
 | [stall-on-slow-links](stall-on-slow-links.md) | On slow links, a guest stood still for over 5 s around a loss or a rejoin | mended |
-| [stall-spread-on-slow-links](stall-spread-on-slow-links.md) | A spread Linux stands still on slow, narrow links | mended |
+| [stall-spread-on-slow-links](stall-spread-on-slow-links.md) | A spread Linux stands still on slow, narrow links | open |
 | [status-blind-to-a-hung-disk](status-blind-to-a-hung-disk.md) | `status` said to reconnect a node whose disk had hung | mended |
 | [streams-wait-out-backoff](streams-wait-out-backoff.md) | `exec` streams and forwarded connections stood still although the guest ran again | mended |
 | [writers-stall-the-guest](writers-stall-the-guest.md) | Threads that wrote much stopped everything else, with no fault at all | mended |

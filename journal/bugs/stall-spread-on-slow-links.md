@@ -1,6 +1,6 @@
 # A spread Linux stands still on slow, narrow links
 
-**This bug is mended.** After a stall, one node keeps the kernel and [lends the harts](../lending.md#stalls). The rest of this account is from before that.
+**This bug is open,** and much smaller. After a stall, one node keeps the kernel and [lends the harts](../lending.md#stalls). One run in five still had a wait of 5.2 s. The rest of this account is from before that.
 
 **How it showed.** With gathering switched off, on links of 3 ms and 65 MB/s, Linux stands still for up to 93 s, with or without a loss.
 
