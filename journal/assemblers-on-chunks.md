@@ -21,6 +21,18 @@ Ten protected nodes of three cores and 20 vCPUs, on a machine that ran nothing e
 Both builds with chunks were timed just before their commits were rebased. The last column does not compare with the others. Its host was busy: the machine's cores waited for it for 7 to 9% of the time. We also asked for metrics every few seconds, which
 in that build ran a command in the guest. A chunk waits for the slowest of nine homes, so we suspect that a stolen core costs chunks far more than it costs gathered vCPUs. That is untested.
 
+With chunks off again, these ran in turn on a quiet host, and nothing asked for metrics.
+
+| Seconds, single runs | QEMU | 7e5a5e8 | 95051b9f | The same, with chunks |
+|---|---|---|---|---|
+| idba | 142 | 545 | **over 720,** at 329 G | over 540, at 405 G |
+| abyss | not run | not run | 546 | not run |
+
+abyss's contigs had 99.93% of the genome's 31-mers, and 124 others. They were not compared with QEMU's.
+
+**So default settings had become slower for idba,** with 84 misses in a million instructions for 13. Four of steering's new rules for chunks applied without them too, which makes trials of spreading
+longer and more frequent. They now need chunks. The other suspects are the second parity, sweeps, and gathering for a kernel's lag.
+
 ## The roofline
 
 This host has about 2 MB of cache that a core can count on. A miss costs 150 to 250 ns, and a line from another core 60 to 240 ns.
