@@ -154,6 +154,7 @@ impl Placer {
         } else if grouping.handle_epoch(tally.elapsed, &activities, tally.offer, next.is_some()) {
             steering.handle_new_group();
         }
+        steering.lacks_chunks = !self.switches.lines.are_in_chunks();
         *next = steering.handle_tally(tally);
         let lends = self.switches.lending.applies(&tally, next.is_some());
         *lender = next.or(*lender).or(self.devices).filter(|_| lends);

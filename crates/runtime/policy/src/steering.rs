@@ -150,6 +150,8 @@ pub type Placement = Option<NodeId>;
 /// The choice between gathering and spreading, of which every node has an identical copy.
 #[derive(Debug, Default)]
 pub struct Steering {
+    /// Whether spread vCPUs cannot run chunks, so that the rules for those do not apply.
+    pub(crate) lacks_chunks: bool,
     placement: Placement,
     /// The sum of all that has been tallied, which is this module's clock.
     now: u64,
@@ -407,6 +409,7 @@ impl Steering {
             winner.stays_until = winner.stays_until.max(self.now + STAY_AFTER_REPAIR);
         }
         if self.placement.is_none()
+            && !self.lacks_chunks
             && window.relies_on_lines
             && window.offer.is_some()
             && self.lull >= SHORT_LULL
@@ -419,10 +422,12 @@ impl Steering {
         let has_collapsed = self.winner.is_some_and(|winner| window.speed() < winner.loser_speed / 2);
         let is_in_slow_exchange =
             self.now < self.exchange_lasts_until && (window.is_link_slow || window.is_host_loaded);
-        let may_soon_fit = window.relies_on_lines
+        let writes_all_over = !self.lacks_chunks && window.writes_all_over();
+        let may_soon_fit = !self.lacks_chunks
+            && window.relies_on_lines
             && self.busy_for < BUSY_BEFORE_CHUNKS.min((self.now - self.switched_at) / 2);
         let has_slowed = has_collapsed || self.winner.is_some_and(|winner| window.speed() < winner.speed / 2);
-        let is_bound_by_memory = self.is_busy_with_lines || window.writes_all_over();
+        let is_bound_by_memory = self.is_busy_with_lines || writes_all_over;
         let is_overdue =
             self.now >= self.switched_at + LONGEST_STAY / 2 && window.speed() < self.best_gathered_speed / 4;
         let tries_pages =
@@ -446,7 +451,7 @@ impl Steering {
                 began: self.now,
                 rival_speed: self.best_speed,
                 patience,
-                wrote_all_over: self.placement.is_some() && window.writes_all_over(),
+                wrote_all_over: self.placement.is_some() && writes_all_over,
                 has_turned_to_chunks: false,
                 tries_pages,
             });
