@@ -65,7 +65,8 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [lone-threads](lone-threads.md) | Where a lone thread spends its time, and fetching what an array of pointers leads to. |
 | [remote-runahead](remote-runahead.md) | Finding a gathered thread's lines on the other nodes' cores. |
 | [chunks](chunks.md) | Shared tables on every node's cores, by chunks that commit by value. |
-| [assemblers-on-chunks](assemblers-on-chunks.md) | What made chunks twice as fast, and why they are still off. |
+| [assemblers-on-chunks](assemblers-on-chunks.md) | What made chunks twice as fast, and where they are on. |
+| [tighter-hub](tighter-hub.md) | Why abyss is slow on ten nodes, a cure that still spills at times, and where idba spends its time. |
 | [split-lines](split-lines.md) | A writer for each word of a line that is shared falsely. |
 | [first-touch](first-touch.md) | What a blank page costs, and leases that let a node skip clearing it. |
 | [spin-locks](spin-locks.md) | Why `pthread_spin_lock` starved all but one thread. |
@@ -80,6 +81,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | | |
 |---|---|
 | [baseline](baseline.md) | The first version that ran them on many nodes. |
+| [early-figures](early-figures.md) | What the first release measured. |
 | [slow-links](slow-links.md) | Why Linux all but stopped on a 3 ms link. |
 | [gathering](gathering.md) | Moving every vCPU to one node. |
 | [gather-or-spread](gather-or-spread.md) | Deciding when to do so, by trial. |
@@ -90,6 +92,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [favourites](favourites.md) | Twenty vCPUs on three cores. |
 | [starvation](starvation.md) | Why the vCPU that takes the interrupts did no work. |
 | [stalls-in-repair](stalls-in-repair.md) | Why a guest stood still while parity was rebuilt and seeded. |
+| [ablation](ablation.md) | Timing the absence of 26 heuristics, and why none was deleted. |
 | [profile](profile.md) | Making the time visible. |
 | [judging-an-assembly](judging-an-assembly.md) | Choosing reads, and deciding that contigs are right. |
 
@@ -123,6 +126,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [crowded-gathering](crowded-gathering.md) | Gathering over a hundred vCPUs for each core. |
 | [full-size](full-size.md) | Booting Linux with 384 vCPUs and 1,536 GiB, and on 64 nodes. |
 | [separate-machines](separate-machines.md) | Ten machines on a slow network, and two pauses that were too long. |
+| [whole-size](whole-size.md) | Linux fills 1.5 TB on separate machines, and loses two of them. |
 | [slabs-on-disk](slabs-on-disk.md) | A guest that does not fit in RAM. |
 | [spill-checksums](spill-checksums.md) | Noticing damage to the memory that is on disk. |
 | [memory-outside-the-budget](memory-outside-the-budget.md) | What a node holds beside its pool. |
@@ -183,6 +187,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [reach](reach.md) | Showing that the fault tests reach what they claim to. |
 | [runner-errors](runner-errors.md) | The errors that the guest's runner dropped. |
 | [narrowed-tests](narrowed-tests.md) | Tests that still passed, but had come to check less. |
+| [narrowed-promises](narrowed-promises.md) | Promises whose wording has changed since they were made. |
 | [timing-from-outside](timing-from-outside.md) | Timing one step of a job, and the longest wait of any vCPU, by the clock of the host. |
 | [lost-data](lost-data.md) | Why a planted bug in parity hung the guest, and the scenario that makes it give a wrong answer. |
 | [outside-checks](outside-checks.md), [second-check](second-check.md), [third-check](third-check.md), [fourth-check](fourth-check.md), [fifth-check](fifth-check.md), [sixth-check](sixth-check.md), [seventh-check](seventh-check.md), [eighth-check](eighth-check.md), [ninth-check](ninth-check.md), [tenth-check](tenth-check.md), [eleventh-check](eleventh-check.md) | The promises, checked in eleven separate reviews, by a check that was written without sight of the code. |

@@ -3,8 +3,26 @@
 **The problem.** [Chunks](chunks.md) were right, and gained nothing from start to end. A timeline showed why: the vCPUs were gathered for most of idba's run,
 and where they did run chunks they reached half of the prototype's speed.
 
-**The choice.** Chunks stay off by default. They became twice as fast in a small shape, and were the default from 976f3ad1 to 64dcc953, but no assembler has finished sooner with them.
-With `SPANVM_LINES=chunks`, steering chooses between them and gathering, phase by phase, because neither wins everywhere.
+**The choice.** Chunks are on where there is a hub, and only for vCPUs that already fetch lines. Steering chooses between them and gathering, phase by phase, because neither wins everywhere.
+With no hub they stay off: the counter's times below are too scattered to show a gain, and their TLBs slow a node of over 32 vCPUs. The full size has no hub.
+
+## Two rules that hid the gain
+
+A timeline of a whole run showed chunks doing idba's second pass in about 70 s, against 180 gathered. But its counting took 260 s, against 100, since it kept turning to chunks, at 300 to 1,200 MIPS,
+where compressed pages do 2,500. Two rules could send it there: vCPUs that "wrote all over" turned to chunks in a trial, and a cache that decompressed much began to rent. cd51f49a deletes both. They were not timed apart.
+
+| Seconds, on a quiet machine | QEMU | 1b5dc69c | 28462cbb, with chunks, [interleaving](tighter-hub.md) and [loads in place](packing.md#loads-in-place) |
+|---|---|---|---|
+| idba | 134 | over 620 | 478, 453 |
+| minia | 90 | 131, 129 | 126, 132 |
+| abyss | 96 | see [tighter-hub](tighter-hub.md) | 227, with a spill |
+
+That is fewer than three runs each. On a shared host idba took 427 s, and 566 to 593 without chunks, on 12 cores.
+
+**What it costs.** abyss took 187 to 200 s without chunks. One run of minia on the shared host took 210 s: a trial of spreading set its nodes renting, and it stayed in chunks for 55 s at a third of its gathered speed.
+The counter, for which the first rule was made, has not been timed since. No test asserts that chunks ran in one view and were off in the next; a separate review read that, and found no state that survives.
+
+The rest of this entry is from before those rules went.
 
 ## From start to end
 
@@ -74,7 +92,7 @@ With dwelling, fetching the next line on a blocking miss and a runahead twice as
 ## What is left
 
 - Ten nodes are bound by messages, at 750,000 a second. They did 870 to 1,170 MIPS in the second pass before the deeper runahead, which is hardly more than five.
-- abyss's filter is 192 MiB and its hub has 384, yet it loads by the line. Finding out why is worth more than any other step for that job.
+- abyss loads by the line because its shape has no hub: see [tighter-hub](tighter-hub.md).
 - The counter spends about 10 s before it reaches chunks.
 - A pass, its rounds, the real run and the commit take turns, though a node has a core to spare. They could overlap.
 - Runahead learns anew after each move of the vCPUs.

@@ -40,4 +40,4 @@ then made when no vCPU is away.
 | Page walks in those 20 s, millions | 19.5 | 5.2 |
 | MIPS while it builds its table, in consecutive runs | 340 to 380 | 410 to 570 |
 
-A table four times as large gained nothing more, and cost 20 MiB. [performance.md](../docs/performance.md) has the alternate runs of the main job.
+A table four times as large gained nothing more, and cost 20 MiB. [early-figures](early-figures.md) has the alternate runs of the main job.

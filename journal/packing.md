@@ -47,9 +47,24 @@ Single runs, on machines whose runs differ by a tenth. So only idba's gain in ti
 **What it does not do.** It helps a working set of one to about two times the cache. Beyond that, misses are as many as before. A packed page costs some 5 µs to borrow, nearly all in misses of the host's caches, and
 idba's slow phase still runs at a third of one node's speed.
 
+## Loads in place
+
+Aligning *E. coli*, idba borrowed 600,000 packed pages a second, for about three loads each, and translated code had 18% of the hub's time. A load now counts the mask's bits and reads its pairs where they lie,
+under the shard's lock. A store, or a seventeenth load in a burst, still borrows the page.
+
+| idba, side by side on 12 cores each, with two new seeds | Without | With |
+|---|---|---|
+| Aligning, MIPS | 484, 397 | 576, 702 |
+| The job, seconds | 616, 638 | 593, 566 |
+
+The first try was slower. Only packing a page again had marked it as used, so pages that were just read looked idle, went home, and the hub turned to lines.
+What is left is about a dozen host misses in a row, in the TLB, the lock and two maps. Fetching the likely bytes beside the mask has no figure of its own.
+
+The simulator's runs with few frames now borrow 653 pages in 60 seeds, where their test asks for 1,000. That one count is taken over 140 seeds, as a separate review proposed.
+
 ## Not built
 
-- *Loads and stores on a packed page, in place.* We estimated 3 µs for 5, or 4% of idba's time, for a new kind of access in the CPU.
+- *Stores on a packed page, in place.*
 - *Visiting a cold page, with the vCPUs spread.* In one short trial with the counter on 4 nodes, scouts fetched nearly every page before a vCPU missed it, so there were few visits and no gain.
 
 ## Beside it

@@ -43,3 +43,9 @@ a node that writes only now and then, and finds an old value if a write-back is 
 
 Markers by census, slabs on disk, and an unprotected guest's moves. `hub` always strikes the hub, but the vCPUs are gathered there for only
 one or two of its four faults.
+
+## `thrashing-lines` can miss its scouts
+
+With chunks allowed, it requested 32,000 to 257,000 lines in 24 runs, where it had requested 178,000 to 371,000 in six before. One more run, seed 21 on four cores, requested 710, and failed only for reaching no scout.
+So did seed 931798759, on a host that stole 15% of its time. Reach is read from `status`, which ends with the faults, and the counter had not got far enough by then.
+The last fault now waits for a scout. The scenario also says `SPANVM_LINES=owned`, which is what `adaptive` meant when it was written.

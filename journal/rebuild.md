@@ -79,6 +79,26 @@ So a link of 25 Gbit/s takes about five cores, where three would do. With two co
 such a page takes 0.7 to 1.0 µs, against 6.1 to 7.3, and up to four times the bytes. We had expected a gain for random pages too, and found none: 2.5 to 3.2 s from the kill on three cores, against 2.6 to 3.0.
 
 **`repair_vs_floor` stays far above 3.** In a storm of 1.5 GB, with five nodes on three cores, it was 29: 0.5 s to notice the loss, 1.1 s that belonged to the guest, and 1.7 s of repair beside its misses, over a floor of 0.11 s. With two parities it was 28.
-On one machine all nodes' bytes share the cores, while the floor counts one node's. Not built: keeping a stripe that has lost only a parity, where a node is free to take it. Today all of its parities are filled anew.
+On one machine all nodes' bytes share the cores, while the floor counts one node's.
 
 **`status`** gets the sum of all nodes' parts from the markers' tallies. Asking every member gave too little whenever some answered late.
+
+## Keeping the spare parity
+
+**Problem.** Both parities of a broken stripe are filled anew, although one is still complete. An idle guest with 1.8 GiB lost one of six nodes, on four cores, and the rest read 2.6 GiB.
+At 1.05 s of a core for each GB, the roofline is 0.75 s. It took 3.6 to 4.5 s, of which a second is the grace, and 4.9 s with round trips of 19 ms. So the window is not the limit there.
+The profile is flat but for copies (16%) and clearing new pages (10%), which leaves the number of bytes.
+
+**Tried.** The failover makes each broken stripe again around its spare parity, where a member is free to hold the other. The holder uses one column for both. One run of each:
+
+| `--node-memory` | MiB read, before and after | By the busiest node | Seconds from the kill |
+|---|---|---|---|
+| 2G | 2,708 and 1,504 | 615 and 453 | 3.96 and 2.74 |
+| 1500M, where no stripe was made again | 2,707 and 2,707 | 792 and 792 | 3.60 and 3.09 |
+
+The second row shows that half a second is noise, or due to other changes between the two builds.
+
+**What failed.** The holder first gave the column its old name back whenever the next view lacked the new stripe. But that stripe may itself have become degraded. The simulator found this.
+
+**It is not in use.** It passed the simulator's `two_losses`, but the other suites were not run on it. The commit "Keep a broken stripe's spare parity, and fill only the other" has it, and
+"Take the kept spare parity out until the whole suite has run on it" removes it.

@@ -103,6 +103,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [changes-behind-a-link](changes-behind-a-link.md) | Results that a daemon was still changing were cut short, and the run exited 0 | mended |
 | [client-power-cut-repeats-output](client-power-cut-repeats-output.md) | Output was in a file twice after a power cut early in a run | mended |
 | [clock-behind-after-resume](clock-behind-after-resume.md) | The guest's date is behind after `resume` | mended |
+| [last-review-of-answers](last-review-of-answers.md) | Results were lost under a loop device and at a container's top, and four other cases | mended |
 | [disk-under-another-name-not-synced](disk-under-another-name-not-synced.md) | Files were missing from a disk that the job had mounted by another name | mended |
 | [exec-cuts-nonblocking-stdin](exec-cuts-nonblocking-stdin.md) | `exec` cut a non-blocking stdin at its first pause | mended |
 | [failed-sync-of-stdout-forgotten](failed-sync-of-stdout-forgotten.md) | A file on stdout had a hole after its sync had failed | mended |
@@ -307,6 +308,9 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [rollback-mixes-versions](rollback-mixes-versions.md) | A job could read two versions of a single shared file through one descriptor | mended |
 | [run-outlives-its-key](run-outlives-its-key.md) | No command could end a run whose cluster's key was gone | mended |
 | [run-removes-users-folder](run-removes-users-folder.md) | A second run removed a folder of the user's from the state folder | mended |
+| [drain-after-a-resume-in-chunks](drain-after-a-resume-in-chunks.md) | In chunks, one wait can span a resume and a drain | **open** |
+| [parity-returns-to-a-hung-disk](parity-returns-to-a-hung-disk.md) | A second parity is put back on the disk that hangs | **open** |
+| [second-drain-lacks-room](second-drain-lacks-room.md) | On small folders, a rolling upgrade stops at its second drain | **open** |
 | [shared-cores-taken-for-a-slow-link](shared-cores-taken-for-a-slow-link.md) | `thrashing-lines` reaches no scout when two runs share four cores | **open** |
 | [sizeless-input-is-empty](sizeless-input-is-empty.md) | An `--in` file with no true size arrived empty | mended |
 | [slow-reader-test-hangs](slow-reader-test-hangs.md) | The gateway's test of slow readers hung now and then | mended |

@@ -9,6 +9,8 @@ Just after a join, every vCPU took 5.1 s to show that it had heard a line of inp
 A loss of the node with the vCPUs then adds 1.6 s to notice it, and about as long for held output, and leaves the caches cold again. Output came within 4.1 s each time, but an `exec` is many exchanges,
 and was answered up to 6.5 s after the loss. The waits were timed, and not traced inside the guest.
 
+`--seed 90128 default` had a stream wait 7.4 s after a kill during a drain, in a guest that spills after a loss. That was not traced.
+
 **Fix.** None was tried. To hold output for less long would shorten the wait, and let [more leave unprotected](stdout-on-two-nodes.md).
 
 **Test.** `tests/defects/stalls/slow-answer-spans-a-loss`, an expected failure. Its scenario had waits of 6.4 to 7.9 s in 5 runs of 5, of about 15 s each. A loss 1 to 2 s after a join showed it in only 1 run of 8.

@@ -31,6 +31,7 @@ struct binding {
 
 static struct binding *bindings;
 static size_t binding_count;
+static int mirrors;  // NEW_ROOT as it is on the root disk, under any mount
 
 static void require(bool is_done, const char *path) {
     if (!is_done)
@@ -42,7 +43,7 @@ static int copy_tree(int folder, const char *name) {
 }
 
 static void attach_tree(int tree, const char *path) {
-    require(move_mount(tree, "", AT_FDCWD, path, MOVE_MOUNT_F_EMPTY_PATH) == 0, path);
+    require(move_mount(tree, "", AT_FDCWD, path, MOVE_MOUNT_F_EMPTY_PATH | MOVE_MOUNT_T_SYMLINKS) == 0, path);
     close(tree);
 }
 
@@ -85,10 +86,19 @@ static bool make_empty(const char *path, bool is_folder) {
     return (is_folder ? mkdir(path, 0755) : mknod(path, S_IFREG | 0644, 0)) == 0;
 }
 
+// It is on the root disk, so a result that is written there counts as a file of the job's, and is kept with that disk.
+static void mount_new_folder(const char *place) {
+    char name[16];
+    for (unsigned number = getpid(); sprintf(name, "%u", number), mkdirat(mirrors, name, 0755) != 0; number++)
+        require(errno == EEXIST, NEW_ROOT);
+    attach_tree(copy_tree(mirrors, name), place);
+}
+
 // Mounts at `place` a folder that can be written, and that has the entries of `source`.
 static void mirror(const char *source, const char *place) {
     DIR *folder = opendir(source);
-    require(folder && mount("tmpfs", place, "tmpfs", 0, "mode=755") == 0, source);
+    require(folder, source);
+    mount_new_folder(place);
     for (struct dirent *entry; errno = 0, entry = readdir(folder);) {
         char path[PATH_MAX], target[PATH_MAX] = "";
         struct stat file;
@@ -140,6 +150,7 @@ _Noreturn void enter_container(const char *container, char **arguments) {
     require(unshare(CLONE_NEWNS) == 0 && mount(NULL, "/", NULL, MS_REC | MS_PRIVATE, NULL) == 0, "the mounts");
     find_bindings(start);
     make_parents(NEW_ROOT "/");
+    require((mirrors = open(NEW_ROOT, O_DIRECTORY | O_CLOEXEC)) >= 0, NEW_ROOT);
     mirror(container, NEW_ROOT);
     require(chroot(NEW_ROOT) == 0, container);
     for (const struct binding *binding = bindings; binding < bindings + binding_count; binding++)

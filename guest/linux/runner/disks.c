@@ -61,32 +61,26 @@ static bool find_file_system(dev_t disk, char type[static 32], bool *is_writable
 }
 
 // A second mount of a device leads to the same file system, even if the first lies hidden under another.
-static bool sync_file_system(dev_t disk) {
+static void sync_file_system(dev_t disk) {
     char type[32];
     bool is_writable;
     mkdir(PLACE, 0700);
     if (!find_file_system(disk, type, &is_writable) || mount(DEVICE, PLACE, type, is_writable ? 0 : MS_RDONLY, NULL) != 0)
-        return false;
+        return;
     sync_path(PLACE, syncfs);
     mount(NULL, PLACE, NULL, MS_REMOUNT | MS_RDONLY, NULL);  // Leaves no journal to replay.
     umount(PLACE);
-    return true;
 }
 
-// Whether anything is mounted from the disk or from a part of it, in any namespace.
-static bool is_in_use(void) {
-    int fd = open(DEVICE, O_RDONLY | O_EXCL | O_CLOEXEC);
-    return fd < 0 || close(fd) != 0;
-}
-
-// The user is kept waiting for the root disk only if there is no other way to reach a file system.
+// A file system may lie on a disk by way of a partition, a loop device or a file, so all of them are synced.
 void sync_data_disks(void) {
+    if (disk_count > 0)
+        sync();
     for (dev_t *disk = disks; disk < disks + disk_count; disk++) {
         unlink(DEVICE);
         if (mknod(DEVICE, S_IFBLK | 0600, *disk) != 0)
             fail("create", DEVICE);
-        if (is_in_use() && !sync_file_system(*disk))
-            sync();
+        sync_file_system(*disk);
         sync_path(DEVICE, fsync);
     }
 }

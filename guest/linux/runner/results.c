@@ -160,10 +160,14 @@ void send_tree(const char *path) {
     char *end = realpath(path, NULL);
     if (!end || stat(end, &top) != 0)
         fail("read", path);
-    if (S_ISDIR(top.st_mode))
+    if (S_ISDIR(top.st_mode)) {
         send_children(&(struct folder){.path = end, .name = ""});
-    else if (S_ISREG(top.st_mode))
+    } else if (S_ISREG(top.st_mode)) {
         send_file(end, basename(path), &top);
+    } else {
+        errno = ENOTSUP;
+        fail("fetch the pipe, socket or device", path);
+    }
     send_record((struct header){.kind = CLOSE}, "", "");
     free(end);
 }

@@ -437,6 +437,14 @@ impl Nemesis {
         })
     }
 
+    /// Keeps asking for `status`, until the record of its answers shows something.
+    pub fn await_status(&mut self, what: &str, is_shown: impl Fn() -> bool) -> Result<()> {
+        self.wait(what, LONG_PATIENCE, |it| {
+            thread::sleep(STATUS_POLL);
+            it.cluster.status().map(|_| is_shown())
+        })
+    }
+
     fn await_spill(&mut self) -> Result<()> {
         self.wait("a node to keep memory on its disk", 3 * PATIENCE, |it| {
             thread::sleep(STATUS_POLL);

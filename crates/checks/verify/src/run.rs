@@ -128,6 +128,14 @@ fn play(
         // Input that keeps coming would shake loose a byte that a fault has left stuck, so every other fault goes
         // without it. Busy loops are there to be interrupted, and so always get it.
         nemesis.client.leaves_beacons_alone = turn % 2 == 0 && scenario.workload != Workload::BusyLinux;
+        // On a slow host, every fault could be over before the table has outgrown a cache.
+        if turn + 1 == seed % 2 + plan.len() as u64
+            && scenario.workload == Workload::CountingLinux
+            && scenario.paths.contains(&"scout_findings")
+        {
+            let has_scouted = || reach_of(scenario, &recorder.entries()).has("scout_findings");
+            nemesis.await_status("a scout to find a line", has_scouted)?;
+        }
         nemesis.inflict(fault)?;
     }
     if plan.last().is_some_and(|fault| fault.kind.is_fatal() || fault.kind.ends_the_job()) {
@@ -137,9 +145,13 @@ fn play(
     }
 }
 
+fn reach_of(scenario: &Scenario, entries: &[Entry]) -> Reach {
+    Reach::of(&Evidence { cpus: scenario.shape.cpus, entries, ..Evidence::default() })
+}
+
 /// A fault of the plan that has yet to find the guest in a state that the scenario must reach. Those last only a moment.
 fn missed_aim(scenario: &Scenario, plan: &[Fault], entries: &[Entry]) -> Option<Fault> {
-    let reach = Reach::of(&Evidence { cpus: scenario.shape.cpus, entries, ..Evidence::default() });
+    let reach = reach_of(scenario, entries);
     let is_missed = |state| scenario.paths.contains(&state) && !reach.has(state);
     let has_missed = |fault: &Fault| matches!(fault.kind, Kind::SecondFaultAt(moment) if moment.aim().is_some_and(is_missed));
     plan.iter().copied().find(has_missed)

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use spanvm_units::{DiskNews, Epoch, Member, NodeId, View, ViewId};
+use spanvm_units::{DiskNews, Epoch, MIN_COPIES, Member, NodeId, View, ViewId};
 
 use crate::claim::Claim;
 use crate::connections::Connections;
@@ -532,7 +532,10 @@ impl Membership {
             self.is_hurried = false;
             self.out.emit(Event::Quiesce);
         }
-        let is_urgent = self.ledger().is_some_and(|it| it.planner.bad_disks.contains(&it.view.devices));
+        let is_urgent = self.ledger().is_some_and(|it| {
+            it.planner.bad_disks.contains(&it.view.devices)
+                || it.planner.good_copies(&it.replicas.current) < MIN_COPIES
+        });
         if should_quiesce && is_urgent && !std::mem::replace(&mut self.is_hurried, true) {
             self.out.emit(Event::Hurry);
         }

@@ -5,6 +5,7 @@
 
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -169,6 +170,10 @@ impl OpenCopy {
 impl Storage for Folder {
     fn record_view(&mut self, run: RunId, record: &ViewRecord) -> io::Result<()> {
         self.record = Some(record.clone());
+        // A node that cannot record its view does no work on its copy, so only this shows that its folder is gone.
+        if self.copy.as_ref().is_some_and(|copy| copy.folder.metadata().is_ok_and(|it| it.nlink() == 0)) {
+            self.lacks_files.store(true, Ordering::SeqCst);
+        }
         let path = layout::record_path(&self.path, run, self.me);
         // A failover has little patience, and three slow syncs must not look like one that hangs.
         layout::create_directory(layout::parent(&path)).map_err(at(&path))?;

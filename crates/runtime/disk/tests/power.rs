@@ -151,3 +151,14 @@ fn header_that_is_ahead_of_its_intent_lets_the_last_one_excuse_no_damage() {
     left[0][99] ^= 1;
     assert!(matches!(replica.recover_with(&left), Err(Error::Damaged { blocks: 1 })));
 }
+
+#[test]
+fn view_that_cannot_be_recorded_shows_that_the_folder_was_removed() {
+    let mut replica = Replica::new(0);
+    fs::remove_dir_all(replica.root.path()).unwrap();
+    // A confined node cannot make its folder again.
+    fs::write(replica.root.path(), "").unwrap();
+    assert!(replica.folder.record_view(RunId(7), &Default::default()).is_err());
+    fs::remove_file(replica.root.path()).unwrap();
+    assert!(replica.folder.lacks_files());
+}

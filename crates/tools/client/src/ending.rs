@@ -141,6 +141,10 @@ pub(crate) fn stop_nodes(
     let run = state.run().inspect_err(|_| nodes.kill())?;
     let is_under_way = matches!(run.stage, Stage::Started | Stage::Suspended);
     let noted = if is_under_way { state.enter_stage(Stage::Ending(status)) } else { Ok(()) };
+    if is_under_way && grounds == Grounds::Proof && !run.is_local() {
+        // If this cannot be saved, the next client needs the nodes' word again.
+        let _ = state.run().and_then(|run| state.save_run(&Run { is_proven_over: true, ..run }));
+    }
     let elsewhere = replicas::remote_nodes(state, &run);
     // After an error the guest runs on, and the folder must say so.
     let take_back = |_: &Error| drop(state.save_run(&run));
@@ -173,6 +177,7 @@ fn dismiss_all(
     let dismissal = Dismissal::prepare(addresses, &keys, run.id, &state.roster());
     // A folder that says `Suspended` may be a copy, whose guest has been resumed.
     let is_certain = grounds != Grounds::Wish
+        || run.is_proven_over
         || run.is_local()
         || matches!(run.stage, Stage::Loading | Stage::Ended)
         || run.stage == Stage::Suspended && !dismissal.has_member();

@@ -274,6 +274,7 @@ impl RunOptions {
             shares: self.request.share_places()?,
             temporary: self.state.is_none(),
             is_lost: false,
+            is_proven_over: false,
             last_view: None,
             is_witnessed: true,
         })

@@ -82,6 +82,9 @@ pub(crate) struct Run {
     /// Whether its client ended it because its nodes had died.
     #[serde(default)]
     pub is_lost: bool,
+    /// Whether a client has had proof that the guest is over, so that no later one needs the nodes' word for it.
+    #[serde(default)]
+    pub is_proven_over: bool,
     /// The view in which a client saw the guest end, if one did. Any replica of that view has every write.
     #[serde(default)]
     pub last_view: Option<ViewId>,

@@ -9,7 +9,7 @@
 
 use std::fs::{self, Metadata};
 use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use crate::{JobError, Place, Remark, if_present};
@@ -122,6 +122,10 @@ impl Walk<'_> {
         let (kind, end) = if_present(find_end()).map_err(unreadable)?.unzip();
         let retarget = |end: &PathBuf| tree.retarget(&link.source, &own_target, end, self.places);
         let is_container = self.containers.contains(tree);
+        let is_pipe = kind.as_ref().is_some_and(|kind| kind.file_type().is_fifo());
+        if is_pipe && !is_container && !own_target.starts_with("/dev") && !own_target.starts_with("/proc") {
+            return Err(JobError::InputKind(end.unwrap_or(link.source)));
+        }
         // The guest has devices and a /proc of its own.
         let target = if own_target.starts_with("/proc")
             || kind.is_some_and(|kind| !kind.is_file() && !kind.is_dir())

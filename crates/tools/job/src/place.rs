@@ -35,10 +35,11 @@ impl Place {
 
     fn new(flag: &'static str, word: &Path, given: &Path, name: Option<&Path>) -> Result<Self, JobError> {
         let unreadable = |source| JobError::Input { flag, path: given.to_owned(), source };
-        let source = fs::canonicalize(given).map_err(unreadable)?;
-        if !source.is_file() && !source.is_dir() {
+        let kind = fs::metadata(given).map_err(unreadable)?;
+        if !kind.is_file() && !kind.is_dir() {
             return Err(JobError::InputKind(given.to_owned()));
         }
+        let source = fs::canonicalize(given).map_err(unreadable)?;
         let own_name = || given.file_name().or(source.file_name()).map(Path::new);
         let name = name.or_else(own_name).unwrap_or(Path::new(""));
         let guest_path: PathBuf = Path::new(JOB_PATH).join(name).components().collect();

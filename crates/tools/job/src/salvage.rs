@@ -52,6 +52,8 @@ pub fn salvage(disk: &File, origin: &Path, results: &Results) -> Result<Vec<JobE
     };
     if inode.kind() == InodeKind::Folder {
         salvage.copy_contents(&inode, b"", 0)?;
+    } else if inode.kind() == InodeKind::Other {
+        return Err(unreadable(io::Error::other("it is a pipe, socket or device")));
     } else {
         salvage.top = origin.parent().unwrap_or(origin).as_os_str().as_bytes();
         salvage.copy(&inode, origin.file_name().unwrap_or_default().as_bytes(), 0)?;

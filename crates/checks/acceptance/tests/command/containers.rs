@@ -93,3 +93,16 @@ fn container_that_cannot_be_opened_is_refused_with_the_cause() {
         );
     }
 }
+
+#[test]
+fn result_at_the_containers_top_is_kept_with_the_disk() {
+    let sandbox = prepare("");
+    let job = "echo whole >/contigs";
+    let shared = script(&sandbox, "--share box --out result", &format!("in-container box sh -c '{job}'"));
+    for mut command in [run_in(&sandbox, "box --out result", job), shared] {
+        let finished = succeed(&sandbox, &mut command);
+        assert!(finished.stderr.contains("disk is kept"), "{finished}");
+        succeed(&sandbox, sandbox.spanvm("cp").args(["/run/container", "rescued"]));
+        assert_eq!(on_host(&sandbox, "cat rescued/*/contigs; rm -r rescued"), "whole\n");
+    }
+}

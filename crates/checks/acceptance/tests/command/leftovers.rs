@@ -186,6 +186,15 @@ fn slow_caller_gets_all_that_the_job_has_sent() {
 }
 
 #[test]
+fn data_disk_is_synced_under_a_loop_device() {
+    let sandbox = Sandbox::new();
+    blank_disk(&sandbox);
+    let job = "mke2fs /dev/vdb; busybox losetup -f /dev/vdb; mount /dev/loop0 /mnt; seq 1500000 >/mnt/note";
+    succeed(&sandbox, &mut script(&sandbox, "--disk data.img", job));
+    crate::on_host(&sandbox, "/usr/sbin/debugfs -R 'cat note' data.img >note; seq 1500000 | cmp - note");
+}
+
+#[test]
 fn data_disk_is_synced_whatever_has_become_of_its_names() {
     let sandbox = Sandbox::new();
     blank_disk(&sandbox);

@@ -1,6 +1,7 @@
 //! A result is delivered, or the status is not 0. A root disk is freed only when nothing on it can be wanted.
 
 use std::fs;
+use std::os::fd::AsRawFd;
 
 use spanvm_acceptance::Sandbox;
 
@@ -123,4 +124,24 @@ fn kept_disk_outlives_later_runs_in_its_folder() {
     assert_eq!(read(&sandbox, "rescued/k55"), "whole\n");
     succeed(&sandbox, &mut crate::spanvm(&format!("rm --state {kept}")));
     assert!(!sandbox.path(&kept).exists());
+}
+
+#[test]
+fn copy_of_a_pipe_or_a_device_is_no_success() {
+    let sandbox = Sandbox::new();
+    succeed(&sandbox, &mut script(&sandbox, "--detach", "sleep 999"));
+    succeed(&sandbox, sandbox.spanvm("exec").args(["--", "sh", "-ec", "mkfifo gate; sync"]));
+    refused(&sandbox, sandbox.spanvm("cp").args(["/dev/vda", "rescued"]), "pipe, socket or device");
+    succeed(&sandbox, sandbox.spanvm("stop").arg("--force"));
+    refused(&sandbox, sandbox.spanvm("cp").args(["gate", "rescued"]), "pipe, socket or device");
+}
+
+#[test]
+fn input_that_leads_to_a_pipe_is_refused_as_one() {
+    let sandbox = Sandbox::new();
+    on_host(&sandbox, "mkdir staged; mkfifo gate; ln -s ../gate staged/reads");
+    let (unnamed, _writer) = std::io::pipe().unwrap();
+    for source in ["staged", &format!("/proc/{}/fd/{}", std::process::id(), unnamed.as_raw_fd())] {
+        refused(&sandbox, &mut script(&sandbox, &format!("--in {source}"), "true"), "pass a pipe as");
+    }
 }

@@ -24,6 +24,7 @@ const COUNTS: &[&str] = &[
     "credited_writes",
     "evictions",
     "shed_frames",
+    "compressed_loads",
     "temporary_frames",
     "promotions",
     "prefetches",

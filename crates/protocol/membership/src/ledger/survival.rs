@@ -34,21 +34,18 @@ impl Ledger {
         has_both && !is_busy && self.planner.bad_disks.is_empty()
     }
 
-    /// Whether committed output may leave.
+    /// Whether committed output may leave, which it may while the guest [is protected](Self::is_protected).
     ///
-    /// It waits for a repair, but never for the operator: not on two members, nor where parity or a second replica has no room.
+    /// It waits for a repair, but never for the operator: not on two members, nor where parity has no room, nor where no two disks are good.
     /// Such a guest does not fall silent when a node or some room comes, either.
     pub fn gate(&self) -> Gate {
-        let (view, replicas) = (&self.view, &self.replicas.current);
-        let has_copies =
-            replicas.iter().filter(|replica| replica.seeded).count() >= MIN_COPIES.min(replicas.len());
+        let view = &self.view;
+        let good_disks = view.members.iter().filter(|member| !self.planner.bad_disks.contains(&member.id));
         let is_beyond_repair = view.members.len().min(self.commits.view.members.len())
             < MIN_PROTECTED_MEMBERS
+            || good_disks.count() < MIN_COPIES
             || !view.covers_all(self.stripes_relied_on());
-        if view.shape.tolerance.unprotected_output
-            || is_beyond_repair
-            || has_copies && self.is_memory_protected()
-        {
+        if view.shape.tolerance.unprotected_output || is_beyond_repair || self.is_protected() {
             Gate::Open
         } else if self.commits.exposed {
             Gate::AwaitsCommit

@@ -1,6 +1,6 @@
 //! Who keeps the disks, when disks are full or hang.
 
-use spanvm_membership::{DrainRefused, Shape, Suspension, SuspensionStep, first_view, place_replicas};
+use spanvm_membership::{DrainRefused, Gate, Shape, Suspension, SuspensionStep, first_view, place_replicas};
 use spanvm_units::{NodeId, Replica};
 
 use crate::world::{RAM_PAGES, Setup, World, secs};
@@ -78,6 +78,34 @@ fn member_is_evicted_while_a_replica_is_still_being_filled() {
         let advice = world.status(members[4]).advice.unwrap();
         assert!(copies(&world).len() == 1 && advice.contains("Disk writes wait"), "{advice}");
     }
+}
+
+#[test]
+fn output_waits_while_a_loss_and_a_bad_disk_leave_one_good_copy() {
+    for seed in 0..6 {
+        let (mut world, members) = settled(5, seed);
+        let (lost, bad, other) = (members[seed as usize % 3], members[(seed as usize + 1) % 3], members[4]);
+        let gate = |world: &World| world.nodes[&other].membership.gate();
+        world.slow_fills_down(secs(30));
+        world.crash(lost);
+        world.run_until(secs(5), |world| world.view().member(lost).is_none());
+        world.set_disk(bad, true);
+        world.run(secs(15));
+        assert_eq!((world.status(other).survives, gate(&world)), (0, Gate::AwaitsReplica));
+        world.run_until(secs(90), |world| gate(world) == Gate::Open);
+        assert_eq!(world.status(other).survives, 1);
+    }
+}
+
+#[test]
+fn output_does_not_wait_for_a_copy_that_no_disk_can_take() {
+    let (mut world, members) = settled(4, 0);
+    members[1..].iter().for_each(|&node| world.set_disk(node, true));
+    world.run(secs(20));
+    assert_eq!(
+        (world.status(members[0]).survives, world.nodes[&members[0]].membership.gate()),
+        (0, Gate::Open)
+    );
 }
 
 #[test]

@@ -67,7 +67,11 @@ impl Oracle {
         assert_eq!(resume.epoch.index(), self.commits.len());
         let sources =
             resume.vcpu_sources.iter().zip(&then.hosts).chain([(&resume.devices_source, &then.devices)]);
-        sources.for_each(|(source, host)| assert!(then.keepers_of(*host).any(|keeper| keeper == *source)));
+        let has_two = before.shape.tolerance.losses() == 2;
+        for (source, host) in sources {
+            let backup = &then.backups[host];
+            assert!(source == host || source == backup || has_two && *source == then.backups[backup]);
+        }
 
         let gone: Vec<NodeId> =
             before.members.iter().map(|m| m.id).filter(|&id| view.member(id).is_none()).collect();
@@ -77,8 +81,10 @@ impl Oracle {
         // Only where parity has no room may a guest that is not protected lose a node, whose own slabs have parity.
         let is_cramped =
             self.given_up.contains(&before.id) || before.members.iter().any(|it| it.spill_pages != u32::MAX);
-        // A second parity allows a failover in a repair. `check_follows` has found a complete parity behind each lost slab.
-        let could_spare = before.shape.tolerance.losses() == 2
+        // A second parity allows a failover in a repair.
+        let could_spare = has_two
+            && then.members.len().min(before.members.len()) >= 3
+            && has_parity_for(&before, was_whole, &gone)
             || self.survives_loss_of(|home| gone.contains(&home) || !is_cramped);
         let keeps_copies = copies.len() >= before.replicas.iter().filter(|it| it.seeded).count().min(2);
         assert!(keeps_copies || !gone.is_empty(), "a copy was given up that the guest needs");
@@ -144,4 +150,17 @@ impl Oracle {
     fn last_committed_in(&self) -> Option<&Arc<View>> {
         self.commits.last().map(|(view, _)| &self.views[view.index() - 1])
     }
+}
+
+/// Whether each slab of the `gone` nodes is in a stripe that has a complete parity left for every slab that it loses.
+fn has_parity_for(view: &View, is_whole: bool, gone: &[NodeId]) -> bool {
+    let filled = view.stripes.iter().filter(|it| it.seeded || is_whole).flat_map(|it| it.parities());
+    let left = Vec::from_iter(filled.chain(view.degraded.clone()).filter(|it| !gone.contains(&it.holder)));
+    let is_lost = |slab: &SlabId| gone.contains(&view.homes[slab.index()]);
+    (0..view.homes.len() as u32).map(SlabId).filter(is_lost).all(|slab| {
+        left.iter().filter(|parity| parity.slabs.contains(&slab)).any(|parity| {
+            left.iter().filter(|it| it.stripe == parity.stripe).count()
+                >= parity.slabs.iter().copied().filter(is_lost).count()
+        })
+    })
 }
