@@ -16,7 +16,7 @@ all: programs guests qemu
 programs: packages
 	cargo build --release --locked --workspace
 
-guests: toy linux stock-linux sysroot $(GUESTS)/kmers $(GUESTS)/witness $(GUESTS)/ballast $(GUESTS)/brim $(GUESTS)/pump $(GUESTS)/contend $(GUESTS)/races
+guests: toy linux stock-linux sysroot $(GUESTS)/kmers $(GUESTS)/witness $(GUESTS)/ballast $(GUESTS)/pump $(GUESTS)/contend $(GUESTS)/races
 
 packages:
 	@scripts/install-packages
@@ -62,10 +62,6 @@ $(GUESTS)/witness: guest/witness/witness.c | packages
 	riscv64-linux-gnu-gcc -std=gnu17 -O2 -Wall -Wextra -Werror -pthread -o $@ $<
 
 $(GUESTS)/ballast: guest/ballast/ballast.c | packages
-	@mkdir -p $(@D)
-	riscv64-linux-gnu-gcc -std=gnu17 -O2 -Wall -Wextra -Werror -pthread -o $@ $<
-
-$(GUESTS)/brim: guest/brim/brim.c | packages
 	@mkdir -p $(@D)
 	riscv64-linux-gnu-gcc -std=gnu17 -O2 -Wall -Wextra -Werror -pthread -o $@ $<
 
@@ -128,7 +124,7 @@ test-services: programs linux
 test-models: packages
 	cargo test --locked -p spanvm-sim --test exhaustive -- --ignored recovery::
 
-# Real nodes under real power cuts and packet loss, judged against docs/promises.md. It needs root and an hour, so it is
+# Real nodes under real power cuts and packet loss, judged against docs/promise-list.md. It needs root and an hour, so it is
 # apart from the other tests. CHECK takes its arguments, as in `make promises CHECK="--seed 7 power"`.
 promises: programs toy linux
 	tests/promises/check $(CHECK)

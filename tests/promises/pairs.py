@@ -1,5 +1,5 @@
 """A guest with a second parity, which loses two nodes at a time."""
-import itertools, shutil, signal
+import shutil, signal
 import faults
 from clients import Linux
 from cluster import GaveUp
@@ -51,28 +51,6 @@ def loss_in_repair(guest):
     strike(guest, "kill, and another in the repair", "either", first, second)
     guest.cluster.narrow(65), first.kill(), await_loss(guest, first), rest(guest, 0, 0.3)
     second.kill(), rest(guest, 2, 3), guest.cluster.widen(), guest.cluster.start(), goes_on(guest, first, second)
-
-
-def by_roles(roles, moment):
-    """Two nodes with these roles die and lose their folders: together, before the new view, or in the repair. If no other node has a role, any serves."""
-    def fault(guest):
-        guest.see("two-by-default", "two losses to be survivable", lambda now: now["survives"] == 2, 60)
-        first = guest.random.choice(guest.holders(roles[0]) or guest.servers)
-        second = guest.random.choice([server for server in guest.holders(roles[1]) if server is not first] or others(guest, first))
-        strike(guest, f"two die, the second {moment}", "either", first, second, roles=[guest.status["nodes"][server.address][1:] for server in (first, second)])
-        guest.cluster.narrow(65), first.kill()
-        if moment == "in the failover":
-            rest(guest, 0.3, 0.7)
-        if moment == "in the repair":
-            await_loss(guest, first), rest(guest, 0, 0.5)
-        second.kill(), shutil.rmtree(first.folder), shutil.rmtree(second.folder)
-        guest.cluster.widen(), guest.cluster.start(), goes_on(guest, first, second)
-    return fault
-
-
-def every_pair(*roles):
-    moments = itertools.cycle(["at once", "in the failover", "in the repair"])
-    return [by_roles(pair, next(moments)) for pair in itertools.combinations(roles, 2)]
 
 
 def two_replicas(lag_s):
@@ -136,10 +114,10 @@ def halves(guest):
     guest.fact("evict", done.returncode == 125 and guest.status["state"] == "frozen", f"evicting half of the nodes gave {done.returncode}: {done.said}")
 
 
-def scenario(menu, *flags, table_mib=64, **shape):
+def scenario(menu, *flags, **shape):
     def run(setting):
         guest = Linux(setting, **{"nodes": 6, "memory": "192M", **shape})
-        guest.begin(table_mib, *flags), guest.see("two-by-default", "two losses to be survivable", lambda now: now["survives"] == 2, 60)
+        guest.begin(64, *flags), guest.see("two-by-default", "two losses to be survivable", lambda now: now["survives"] == 2, 60)
         guest.fact("two-by-default", True, "two losses would be survived")
         inflict(guest, menu, setting.seconds), guest.finish()
     return run
@@ -155,8 +133,5 @@ ALL = {
     "parity-hangs": scenario([hung_parity], nodes=5, memory="384M"),
     "pairs-again": scenario([loss_and_return], nodes=5, memory="448M"),
     "pairs-disks": scenario([two_replicas(0.7), two_replicas(3)]),
-    "pairs-of-five": scenario(every_pair("leader", "devices", "disk", "busiest"), nodes=5),
-    "pairs-of-ten": scenario(every_pair("leader", "devices", "disk", "busiest"), nodes=10),
-    "pairs-with-hub": scenario(every_pair("hub", "leader", "disk"), table_mib=200, nodes=10, memory="384M", cap="72M"),
     "pairs-unasked": scenario([left_alone, halves], "--evict-after", EVICT_AFTER_S),
 }

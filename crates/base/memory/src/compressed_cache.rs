@@ -7,7 +7,7 @@ use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 use spanvm_units::{PAGE_BYTES, PageNumber};
 
-use crate::{Compressed, Compressor, Frame, Pool, compressed, prefetch};
+use crate::{Compressed, Compressor, Frame, Pool};
 
 /// The slots of one rack are so much larger than those of the one before.
 const STEP_BYTES: usize = 256;
@@ -16,7 +16,7 @@ const FEW_PAGES: usize = 64;
 /// So many pages are looked at for an idle one.
 const LOOKS: usize = 4;
 
-/// Some compressed pages, each with the time at which it was last used. The caller chooses the clock, which may wrap.
+/// Some compressed pages, each with the time at which it was put there. The caller chooses the clock, which may wrap.
 #[derive(Default)]
 pub struct CompressedCache {
     pages: IndexMap<PageNumber, Entry, FxBuildHasher>,
@@ -28,7 +28,7 @@ pub struct CompressedCache {
 struct Entry {
     slot: u32,
     bytes: u16,
-    used_at: u32,
+    put_at: u32,
     mean_idle: Option<u32>,
 }
 
@@ -42,11 +42,6 @@ struct Rack {
 impl Entry {
     fn rack(self) -> usize {
         usize::from(self.bytes - 1) / STEP_BYTES
-    }
-
-    /// Where in its rack it starts. That is a multiple of the size of a mask, which thus lies in one frame.
-    fn start(self) -> usize {
-        self.slot as usize * (self.rack() + 1) * STEP_BYTES
     }
 }
 
@@ -66,25 +61,11 @@ impl CompressedCache {
         Compressor::default().join(self.pieces(self.pages[&page])).decompress(frame);
     }
 
-    /// Up to eight bytes of a page that is here.
-    pub fn load(&self, page: PageNumber, offset: usize, bytes: usize) -> u64 {
-        let entry = self.pages[&page];
-        let (start, frames) = (entry.start(), &self.racks[entry.rack()].frames);
-        // Zeros are usually spread evenly, so the host can fetch the bytes while it fetches the mask.
-        let likely = start + compressed::likely_place(offset, entry.bytes.into());
-        frames
-            .get(likely / PAGE_BYTES)
-            .inspect(|frame| prefetch(frame.as_ptr().addr() + likely % PAGE_BYTES));
-        let mask = |word| frames[start / PAGE_BYTES].load::<8>(start % PAGE_BYTES + 8 * word);
-        let pair = |at: usize| frames[(start + at) / PAGE_BYTES].load::<2>((start + at) % PAGE_BYTES);
-        compressed::load(offset, bytes, mask, pair)
-    }
-
     /// A page that is here is wanted. Returns a running mean of how long it has been idle each time, which
     /// starts from `presumed`.
     pub fn note_use(&mut self, page: PageNumber, now: u32, presumed: u32) -> u32 {
         let entry = &mut self.pages[&page];
-        let idle = now.wrapping_sub(std::mem::replace(&mut entry.used_at, now));
+        let idle = now.wrapping_sub(entry.put_at);
         *entry.mean_idle.insert(entry.mean_idle.unwrap_or(presumed).midpoint(idle))
     }
 
@@ -92,7 +73,7 @@ impl CompressedCache {
     pub fn put(&mut self, page: PageNumber, compressed: Compressed, now: u32, pool: &Pool) {
         let old = self.pages.get_mut(&page);
         let (slot, mean_idle) = old.as_ref().map_or((0, None), |old| (old.slot, old.mean_idle));
-        let entry = Entry { slot, bytes: compressed.bytes().len() as u16, used_at: now, mean_idle };
+        let entry = Entry { slot, bytes: compressed.bytes().len() as u16, put_at: now, mean_idle };
         if let Some(old) = old.filter(|old| old.rack() == entry.rack()) {
             *old = entry;
             return self.write(entry, compressed, write_changes);
@@ -125,13 +106,13 @@ impl CompressedCache {
         }
     }
 
-    /// Of the next few pages in turn, the one that has cost the most since it was last used, and that cost: the time,
+    /// Of the next few pages in turn, the one that has cost the most since it was put here, and that cost: the time,
     /// by the part of a frame that it takes.
     pub fn find_idle(&mut self, now: u32) -> Option<(PageNumber, usize)> {
         let count = self.pages.len();
         self.hand = (self.hand + LOOKS).checked_rem(count)?;
         let cost =
-            |entry: &Entry| now.wrapping_sub(entry.used_at) as usize * usize::from(entry.bytes) / PAGE_BYTES;
+            |entry: &Entry| now.wrapping_sub(entry.put_at) as usize * usize::from(entry.bytes) / PAGE_BYTES;
         let looked_at =
             (self.hand..self.hand + LOOKS).filter_map(|index| self.pages.get_index(index % count));
         looked_at.map(|(&page, entry)| (page, cost(entry))).max_by_key(|&(_, cost)| cost)
@@ -160,7 +141,7 @@ impl CompressedCache {
 
     /// The frame, the offset and the length of each piece of a page.
     fn pieces(&self, entry: Entry) -> impl Iterator<Item = (Frame, usize, usize)> {
-        let start = entry.start();
+        let start = entry.slot as usize * (entry.rack() + 1) * STEP_BYTES;
         let (end, frames) = (start + usize::from(entry.bytes), &self.racks[entry.rack()].frames);
         (start / PAGE_BYTES..end.div_ceil(PAGE_BYTES)).map(move |number| {
             let (from, to) = (start.max(number * PAGE_BYTES), end.min((number + 1) * PAGE_BYTES));

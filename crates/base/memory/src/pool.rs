@@ -177,12 +177,7 @@ impl Pool {
 
     /// Whether frames that are only kept in case should be given back, so that a burst need not spill.
     pub fn is_short(&self) -> bool {
-        self.is_short_after(0)
-    }
-
-    /// Whether it would be short if so many more were taken.
-    pub fn is_short_after(&self, pages: usize) -> bool {
-        self.free_pages() < self.slack_pages() + pages
+        self.free_pages() < self.slack_pages()
     }
 
     /// Whether giving them back cannot wait.

@@ -33,22 +33,6 @@ proptest! {
     }
 
     #[test]
-    fn every_load_from_a_compressed_page_has_the_pages_bytes(pages in prop::collection::vec(any_page(), 1..8)) {
-        let (pool, mut compressed_cache) = (Pool::new(64, None).unwrap(), CompressedCache::default());
-        // Pages of one size share a rack, so the later ones straddle frames.
-        let numbered = || (0..).map(PageNumber).zip(pages.iter().flat_map(|page| [page; 3]));
-        for (page, content) in numbered() {
-            compressed_cache.put(page, compress(content, &mut Compressor::default()), 0, &pool);
-        }
-        for ((page, content), bytes) in numbered().zip([1, 2, 4, 8].into_iter().cycle()) {
-            for (offset, wanted) in content.windows(bytes).enumerate() {
-                let wanted = wanted.iter().rfold(0, |value, &byte| value << 8 | u64::from(byte));
-                prop_assert_eq!(compressed_cache.load(page, offset, bytes), wanted);
-            }
-        }
-    }
-
-    #[test]
     fn a_compressed_cache_keeps_every_page_and_no_frame_too_many(
         changes in prop::collection::vec((0..24u32, prop::option::weighted(0.7, any_page())), 1..100),
     ) {
@@ -88,12 +72,4 @@ fn the_page_that_has_been_idle_longest_is_found_across_a_wrap_of_the_clock() {
         compressed_cache.find_idle(5),
         Some((PageNumber(2), 10 * Compressed::MOST_BYTES / PAGE_BYTES))
     );
-}
-
-#[test]
-fn a_page_that_is_used_where_it_lies_is_not_idle() {
-    let (pool, mut compressed_cache) = (Pool::new(8, None).unwrap(), CompressedCache::default());
-    compressed_cache.put(PageNumber(1), compress(&[1; PAGE_BYTES], &mut Compressor::default()), 0, &pool);
-    assert_eq!(compressed_cache.note_use(PageNumber(1), 100, 20), 60);
-    assert_eq!(compressed_cache.find_idle(100), Some((PageNumber(1), 0)));
 }

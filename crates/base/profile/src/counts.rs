@@ -65,7 +65,6 @@ counts! {
     WorkingSetPages "working_set_pages" "Requests for a page that the vCPUs had used on the node that they were last gathered on",
     OwnerChanges "owner_changes" "Pages that a recall took from their writer, for another node",
     Evictions "evictions" "Copies that were given up to make room",
-    CompressedLoads "compressed_loads" "Loads that a compressed copy served without a frame",
     TemporaryFrames "temporary_frames" "Compressed copies that were decompressed for one slice",
     Promotions "promotions" "Compressed copies that were decompressed to stay",
     CreditedWrites "credited_writes" "First writes to a copy in an epoch that needed no round trip",

@@ -18,7 +18,6 @@ use spanvm_membership::{MIN_PROTECTED_MEMBERS, Member, View};
 use spanvm_units::{Epoch, NodeId};
 
 use crate::Faults;
-use crate::Frames;
 use crate::node::Node;
 use crate::pairs::Step;
 use crate::scenario::member;
@@ -209,32 +208,21 @@ impl World {
     }
 
     pub fn can_survive_a_crash(&self) -> bool {
-        let is_protected = |node: &Node| {
+        let is_protected = |(&id, node): (&NodeId, &Node)| {
             let status = node.engine.status().membership;
-            (status.protected || self.view.shape.tolerance.losses() > 1 && status.survives > 0)
-                && status.view == self.view.id
-        };
-        let mut members = self.view.members.iter().map(|member| self.nodes.get(&member.id));
-        self.nemesis.disturbances.iter().all(|&until| until < self.now)
-            && members.all(|node| node.is_some_and(is_protected))
-            && (self.scenario.setup.frames == Frames::UnnoticedLogs || !self.may_rely_on_a_bad_log())
-    }
-
-    /// Whether the last parity may be on a failing disk. That is a loss too, which nobody may have noticed yet.
-    fn may_rely_on_a_bad_log(&self) -> bool {
-        let mut members = self.view.members.iter().filter_map(|member| self.nodes.get_key_value(&member.id));
-        members.any(|(&id, node)| {
             let has_bad_log = node.engine.pool().logs().has_lost_a_log()
                 || self.scenario.setup.frames.loses_logs(self.view.id, id);
-            has_bad_log && !(node.engine.membership().protected && self.can_be_protected())
-        })
+            (status.protected || self.view.shape.tolerance.losses() > 1 && status.survives > 0)
+                && status.view == self.view.id
+                // That is a loss too, which nobody may have noticed yet.
+                && (!has_bad_log || status.protected && self.can_be_protected())
+        };
+        let mut members = self.view.members.iter().map(|member| self.nodes.get_key_value(&member.id));
+        self.nemesis.disturbances.iter().all(|&until| until < self.now)
+            && members.all(|node| node.is_some_and(is_protected))
     }
 
     fn crash(&mut self) {
-        if self.may_rely_on_a_bad_log() {
-            self.nemesis.may_have_lost_two = true;
-            self.coverage.crashes_beside_bad_logs += 1;
-        }
         let Some(victim) = self.any_member() else { return };
         self.cut_some_lanes_of(victim);
         // A guest with a second parity keeps its size, so that it can go on losing nodes.

@@ -87,10 +87,6 @@ pub struct Coverage {
     pub lost_logs: u64,
     /// Output that degraded stripes protected after the repair, since the new ones were given up.
     pub outputs_on_spare_parity: u64,
-    /// Output that left unprotected, since parity had no room.
-    pub outputs_without_parity: u64,
-    /// Crashes that `status` called survivable, in a repair beside a disk that was failing unnoticed.
-    pub crashes_beside_bad_logs: u64,
     /// Faults that struck between a failover's first commit and the end of its repair.
     pub faults_in_repair: u64,
     /// Those that struck about when a failover's recovery grace ended.
@@ -125,8 +121,6 @@ pub struct Coverage {
     pub credited_writes: u64,
     /// Stores of zeros that were skipped under a lease.
     pub skipped_clears: u64,
-    /// Loads from compressed copies.
-    pub compressed_loads: u64,
     /// Compressed copies that were decompressed for a slice.
     pub temporary_frames: u64,
     /// And for good.
@@ -183,8 +177,6 @@ impl std::ops::AddAssign for Coverage {
         self.rebuilds += other.rebuilds;
         self.views_without_parity += other.views_without_parity;
         self.failed_claims += other.failed_claims;
-        self.outputs_without_parity += other.outputs_without_parity;
-        self.crashes_beside_bad_logs += other.crashes_beside_bad_logs;
         self.lost_logs += other.lost_logs;
         self.outputs_on_spare_parity += other.outputs_on_spare_parity;
         self.faults_in_repair += other.faults_in_repair;
@@ -202,7 +194,6 @@ impl std::ops::AddAssign for Coverage {
         self.evictions += other.evictions;
         self.skipped_clears += other.skipped_clears;
         self.credited_writes += other.credited_writes;
-        self.compressed_loads += other.compressed_loads;
         self.temporary_frames += other.temporary_frames;
         self.promotions += other.promotions;
         self.working_set_pages += other.working_set_pages;

@@ -120,8 +120,6 @@ pub enum Frames {
     Logged,
     /// As `fickle-disk`, with any second parity on a disk that now and then takes no more of it.
     FickleLogs,
-    /// The same, and a crash does not wait until such a disk has been noticed. It may thus be a third loss.
-    UnnoticedLogs,
 }
 
 impl Frames {
@@ -129,35 +127,24 @@ impl Frames {
 
     pub(crate) fn of(self, node: NodeId) -> usize {
         match self {
-            Self::Plenty
-            | Self::NoDisk
-            | Self::FickleDisk
-            | Self::Logged
-            | Self::FickleLogs
-            | Self::UnnoticedLogs => Self::PLENTY,
+            Self::Plenty | Self::NoDisk | Self::FickleDisk | Self::Logged | Self::FickleLogs => Self::PLENTY,
             Self::Few => [8, 24, 48, 80][node.0 as usize % 4],
         }
     }
 
     fn second_parity(self) -> Medium {
-        if matches!(self, Self::Logged | Self::FickleLogs | Self::UnnoticedLogs) {
-            Medium::Disk
-        } else {
-            Medium::Ram
-        }
+        if matches!(self, Self::Logged | Self::FickleLogs) { Medium::Disk } else { Medium::Ram }
     }
 
     /// Whether a node's logs are lost as soon as they need their disk. That is so for one node in four, in three early views.
     pub(crate) fn loses_logs(self, view: ViewId, node: NodeId) -> bool {
-        matches!(self, Self::FickleLogs | Self::UnnoticedLogs)
-            && [1, 4, 7].contains(&view.0)
-            && (view.0 + node.0).is_multiple_of(4)
+        self == Self::FickleLogs && [1, 4, 7].contains(&view.0) && (view.0 + node.0).is_multiple_of(4)
     }
 
     pub(crate) fn spill_pages(self, node: NodeId) -> u32 {
         match self {
             Self::NoDisk => node.0 % 3 * SLAB_PAGES,
-            Self::FickleDisk | Self::FickleLogs | Self::UnnoticedLogs => ROOMY_BUDGET_PAGES,
+            Self::FickleDisk | Self::FickleLogs => ROOMY_BUDGET_PAGES,
             Self::Plenty | Self::Few | Self::Logged => u32::MAX,
         }
     }
@@ -165,8 +152,8 @@ impl Frames {
     /// Whether a node's claim of room is met, unless it hangs. Among fickle disks, one in three is full or hung in every other view.
     pub(crate) fn claim(self, view: ViewId, node: NodeId) -> Option<bool> {
         match (self, view.0 % 2, (view.0 / 2 + node.0) % 6) {
-            (Self::FickleDisk | Self::FickleLogs | Self::UnnoticedLogs, 0, 0) => None,
-            (Self::FickleDisk | Self::FickleLogs | Self::UnnoticedLogs, 0, 3) => Some(false),
+            (Self::FickleDisk | Self::FickleLogs, 0, 0) => None,
+            (Self::FickleDisk | Self::FickleLogs, 0, 3) => Some(false),
             _ => Some(true),
         }
     }

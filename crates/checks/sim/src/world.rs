@@ -141,7 +141,6 @@ impl World {
             self.coverage.followed_loads += counts.get(Count::FollowedLoads);
             self.coverage.evictions += counts.get(Count::Evictions);
             self.coverage.credited_writes += counts.get(Count::CreditedWrites);
-            self.coverage.compressed_loads += counts.get(Count::CompressedLoads);
             self.coverage.temporary_frames += counts.get(Count::TemporaryFrames);
             self.coverage.promotions += counts.get(Count::Promotions);
             self.coverage.prefetches += counts.get(Count::Prefetches);
@@ -288,8 +287,6 @@ impl World {
         if self.has_begun_without_parity || status.history.iter().any(is_refusal) {
             self.coverage.outputs_on_spare_parity +=
                 u64::from(status.protected && !self.has_begun_without_parity);
-            self.coverage.outputs_without_parity +=
-                u64::from(view.shape.protect && !is_a_pair && !engine.is_protected());
         } else if view.shape.protect && !is_a_pair {
             ensure!(engine.is_protected(), "node {id} released output that one more loss would take back");
             self.coverage.outputs_after_repair +=

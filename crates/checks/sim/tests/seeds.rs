@@ -194,27 +194,19 @@ fn all_of_that_holds_where_a_cache_that_thrashes_turns_to_lines() {
 }
 
 fn with_few_frames(lines: LineUse) -> Coverage {
-    let run = |seeds: Range<u64>| {
-        let mut coverage = Coverage::default();
-        for (work, cores) in
-            [(Work::Sweeping, Cores::Unequal), (Work::Mixed, Cores::Many), (Work::Contended, Cores::One)]
-        {
-            for (seed, faults) in
-                seeds.clone().flat_map(|seed| [(seed, Faults::Network), (seed, Faults::All)])
-            {
-                coverage += run_using(lines, seed, Setup { faults, work, cores, frames: Frames::Few });
-            }
+    let mut coverage = Coverage::default();
+    for (work, cores) in
+        [(Work::Sweeping, Cores::Unequal), (Work::Mixed, Cores::Many), (Work::Contended, Cores::One)]
+    {
+        for (seed, faults) in (0..60).flat_map(|seed| [(seed, Faults::Network), (seed, Faults::All)]) {
+            coverage += run_using(lines, seed, Setup { faults, work, cores, frames: Frames::Few });
         }
-        coverage
-    };
-    let coverage = run(0..60);
+    }
     assert!(
-        coverage.evictions > 1000 && coverage.compressed_loads > 1000 && coverage.promotions > 1000,
+        coverage.evictions > 1000 && coverage.temporary_frames > 1000 && coverage.promotions > 1000,
         "{coverage:?}"
     );
     assert!(coverage.views > 100 && coverage.rebuilds > 10, "{coverage:?}");
-    // Most loads need no temporary frame, so those take more seeds.
-    assert!(coverage.temporary_frames + run(60..140).temporary_frames > 1000, "{coverage:?}");
     coverage
 }
 

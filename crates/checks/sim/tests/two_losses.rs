@@ -45,17 +45,6 @@ fn spare_parity_protects_output_when_new_parity_is_given_up() {
     );
 }
 
-/// An expected failure: see `journal/bugs/stdout-on-two-nodes.md`.
-#[test]
-#[should_panic = "one more loss would take back"]
-fn output_waits_where_parity_has_no_room() {
-    for first in (0..400).step_by(20) {
-        let outputs =
-            run_all(first..first + 20, Faults::SecondParity, Frames::FickleDisk).outputs_without_parity;
-        assert_eq!(outputs, 0, "output left that one more loss would take back");
-    }
-}
-
 #[test]
 fn every_pair_of_nodes_is_lost_with_the_second_parity_on_disk() {
     lose_every_pair(2 * PAIR_SEEDS..3 * PAIR_SEEDS, Frames::Logged);
@@ -65,11 +54,6 @@ fn every_pair_of_nodes_is_lost_with_the_second_parity_on_disk() {
 fn parity_that_a_disk_has_lost_is_never_relied_on() {
     let coverage = run_all(0..150, Faults::SecondParity, Frames::FickleLogs);
     assert!(coverage.frozen_for_good == 0 && coverage.lost_logs > 20 && coverage.failed_claims > 0);
-}
-
-#[test]
-fn crash_beside_a_disk_that_fails_unnoticed_may_freeze_the_guest_but_gives_no_wrong_answer() {
-    assert!(run_all(0..150, Faults::SecondParity, Frames::UnnoticedLogs).crashes_beside_bad_logs > 0);
 }
 
 /// A release build has no planted bugs.

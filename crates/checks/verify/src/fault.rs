@@ -207,7 +207,7 @@ impl Kind {
         ]
     };
 
-    /// What the README allows this fault to cost.
+    /// What `docs/promises.md` allows this fault to cost.
     pub fn outcome(self) -> Outcome {
         use Kind::*;
         match self {

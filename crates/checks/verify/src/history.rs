@@ -68,7 +68,7 @@ pub enum Event {
 
 /// What `spanvm status --json` prints.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
-#[expect(missing_docs, reason = "docs/watching.md defines the fields")]
+#[expect(missing_docs, reason = "docs/usage.md defines the fields")]
 pub struct Status {
     pub state: String,
     pub protected: bool,
@@ -104,7 +104,7 @@ impl Status {
 
 /// One of [`Status::nodes`].
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
-#[expect(missing_docs, reason = "docs/watching.md defines the fields")]
+#[expect(missing_docs, reason = "docs/usage.md defines the fields")]
 pub struct Member {
     pub id: u64,
     pub pid: u32,

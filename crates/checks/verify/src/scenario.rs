@@ -90,7 +90,8 @@ const WITH_HUB: Shape = shape(8, 8, "64M", "16M");
 /// The same for Linux, with more vCPUs than the hub has cores.
 const LINUX_WITH_HUB: Shape = Shape { cores: Some(2), ..shape(8, 8, "256M", "56M") };
 /// With its copies compressed, a table that is counted in seconds would nearly fit.
-const SHORT_OF_PAGES: Shape = Shape { lines: Some("owned"), without: Some("compression"), ..LINUX_WITH_HUB };
+const SHORT_OF_PAGES: Shape =
+    Shape { lines: Some("adaptive"), without: Some("compression"), ..LINUX_WITH_HUB };
 /// Links so slow that the vCPUs are gathered, on a node that has a core for every fourth.
 const STARVED: Shape = Shape { cores: Some(2), round_trip_us: Some(1000), ..shape(5, 8, "2G", "1G") };
 /// Slow links draw each step of a failover out, so that `status` is sure to be asked during it.
@@ -203,7 +204,6 @@ pub const SCENARIOS: &[Scenario] = {
             .reaching(&[
                 "hub",
                 "evictions",
-                "compressed_loads",
                 "temporary_frames",
                 "promotions",
                 "credited_writes",

@@ -23,11 +23,6 @@ pub trait Bus {
         self.frame(page, access)
     }
 
-    /// Offers to do a load that lies within one page, before the hart asks for a frame that would cost more.
-    fn load(&mut self, _page: PageNumber, _offset: usize, _bytes: usize) -> Option<u64> {
-        None
-    }
-
     /// The lines that the hart has of pages that its node does not hold. It is the same cache for a whole run.
     ///
     /// Loads, stores and atomics look there before they ask for a frame. So a line may have rights while a frame of its

@@ -109,16 +109,6 @@ impl<'a> Mmu<'a> {
         self.tlb.data_window(self.reach).hit(address, bytes, purpose == Purpose::Store)
     }
 
-    /// The value of a load, if the TLB has no frame for it and [the bus](Bus::load) would rather lend none.
-    pub fn load_from_bus(&mut self, address: u64, bytes: usize) -> Result<Option<u64>, Obstacle> {
-        if self.tlb.is_speculating() || offset_of(address) + bytes > PAGE_BYTES {
-            return Ok(None);
-        }
-        let page = PageNumber::containing(self.translate(address, Purpose::Load)?.base);
-        let page = page.filter(|_| self.tlb.frame(self.space, address, Access::Read).is_none());
-        Ok(page.and_then(|page| self.bus.load(page, offset_of(address), bytes)))
-    }
-
     /// Finds the bytes of any load or store.
     pub fn locate(&mut self, address: u64, bytes: usize, purpose: Purpose) -> Result<Place, Obstacle> {
         let first = self.translate(address, purpose)?;

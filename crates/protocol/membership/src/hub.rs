@@ -41,11 +41,10 @@ pub(crate) fn storage_nodes_after_loss(shape: Shape, members: &[Member], hub: Op
     members.iter().filter(|member| Some(member.id) != hub).copied().collect()
 }
 
-/// A hub is worth keeping, and the rest keep a quarter of their room. They need little, since what the hub writes takes
-/// undo by the byte.
+/// A hub is worth keeping, and the rest keep half of their room.
 fn is_worthwhile(shape: Shape, members: &[Member]) -> bool {
     let spare_among = |nodes| spare_pages(shape, members, nodes);
-    is_worth_keeping(shape, members) && spare_among(members.len() - 1) >= spare_among(members.len()) / 4
+    is_worth_keeping(shape, members) && spare_among(members.len() - 1) >= spare_among(members.len()) / 2
 }
 
 /// No member could cache a fifth of the guest, the hub gains half as much room again, and the rest keep their reserve.

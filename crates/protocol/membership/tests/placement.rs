@@ -62,16 +62,6 @@ fn the_first_node_is_left_as_a_hub_only_where_memory_is_short_but_not_too_short(
 }
 
 #[test]
-fn there_is_a_hub_although_the_homes_lose_over_half_of_their_room() {
-    let with_hub = place(20, 2816 * MIB, 10, 384 * MIB, true).unwrap();
-    let without =
-        first_view(Shape { allows_hub: false, ..with_hub.shape }, with_hub.members.clone()).unwrap();
-    let least_spare = |view: &View| view.members.iter().map(|it| view.spare_pages(it.id)).min().unwrap();
-    assert_eq!(hub_of(&with_hub), Some(with_hub.devices));
-    assert!(2 * least_spare(&with_hub) < least_spare(&without));
-}
-
-#[test]
 fn every_node_is_a_home_where_a_hub_is_forbidden() {
     let with_hub = place(20, GIB, 10, 160 * MIB, true).unwrap();
     let view = first_view(Shape { allows_hub: false, ..with_hub.shape }, with_hub.members).unwrap();

@@ -6,9 +6,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use spanvm_jit::Translator;
-use spanvm_membership::{Staged, View, hub_of};
+use spanvm_membership::Staged;
 use spanvm_memory::Pool;
-use spanvm_policy::{LineUse, Switches};
+use spanvm_policy::Switches;
 use spanvm_profile::{Count, Meter, Readings};
 use spanvm_sync::Mutex;
 use spanvm_units::{Access, Epoch, NodeId, ViewId};
@@ -100,11 +100,6 @@ impl Context {
             peak_ram_pages: usage.peak_ram_pages as u64,
             peak_spilled_pages: usage.peak_spilled_pages as u64,
         }
-    }
-
-    /// How lines are used in a view. Every member gives the same answer.
-    pub fn line_use(&self, view: &View) -> LineUse {
-        self.switches.lines.in_view(hub_of(view).is_some())
     }
 }
 

@@ -12,9 +12,6 @@ const PRESUMED_USES_PER_ROUND: usize = 4;
 /// A slice should end when it has so many temporary frames, which then still fit in a core's cache.
 pub const TEMPORARY_FRAMES_PER_SLICE: usize = 48;
 
-/// So many loads from compressed bytes cost about as much as a temporary frame.
-pub const LOADS_PER_VISIT: u8 = 16;
-
 /// Whether a copy has shrunk enough to stay.
 pub fn is_worth_keeping(compressed_bytes: usize) -> bool {
     compressed_bytes <= PAGE_BYTES * 3 / 4

@@ -57,18 +57,15 @@ pub enum Grain {
 pub enum LineUse {
     /// It does not.
     Never,
-    /// As `Chunks` in a view with a hub, and as `Owned` in any other.
+    /// When its cache is too small.
     #[default]
     Adaptive,
-    /// When its cache is too small.
-    Owned,
     /// For three pages in four, and for the others unless they have been bought since they last changed hands. This is for tests.
     Eager,
-    /// As `Owned`, but spread programs leave the lines at their homes, and use them in chunks that commit by value.
+    /// As `Adaptive`, but spread programs leave the lines at their homes, and use them in chunks that commit by value.
     ///
-    /// It gives a table that fits in no node the cores of all. With no hub it is off, because its gain there is not established,
-    /// and it slows a node that has over 32 vCPUs. Turn it on for threads that only update one large table.
-    /// See `journal/assemblers-on-chunks.md`.
+    /// It gives a table that fits in no node the cores of all. It is off because no assembler has yet finished sooner with it, and a
+    /// busy host slows it much. Turn it on for threads that only update one large table. See `journal/assemblers-on-chunks.md`.
     Chunks,
     /// As `Eager`, in chunks. This is for tests.
     EagerChunks,
@@ -78,15 +75,6 @@ impl LineUse {
     /// What `SPANVM_LINES` asks for.
     pub fn from_environment() -> Result<Self, String> {
         std::env::var("SPANVM_LINES").unwrap_or_default().parse()
-    }
-
-    /// What it comes to in a view.
-    pub fn in_view(self, has_hub: bool) -> Self {
-        match self {
-            Self::Adaptive if has_hub => Self::Chunks,
-            Self::Adaptive => Self::Owned,
-            chosen => chosen,
-        }
     }
 
     /// Whether lines may be used in chunks.
@@ -107,8 +95,7 @@ impl LineUse {
 /// What a node knows of how its pages are used.
 #[derive(Default)]
 pub struct Grains {
-    /// How lines are used in this view.
-    pub usage: LineUse,
+    usage: LineUse,
     /// For each page. Every miss reads its state, and so that is kept apart from what changes all the time.
     states: Box<[AtomicU8]>,
     rents: Box<[AtomicU16]>,
@@ -272,6 +259,13 @@ impl Grains {
         self.may_use_chunks() && self.renting.is_busy()
     }
 
+    /// A slice has ended after so many instructions, since it had decompressed so many copies.
+    pub fn on_full_slice(&self, copies: usize, instructions: u64) {
+        if self.may_use_chunks() {
+            self.renting.on_full_slice(copies, instructions);
+        }
+    }
+
     /// Some node calls for chunks.
     pub(crate) fn on_call_for_chunks(&self) {
         if !self.is_gathered && self.may_use_chunks() {
@@ -399,13 +393,12 @@ impl std::str::FromStr for LineUse {
             "" => Ok(Self::default()),
             "never" => Ok(Self::Never),
             "adaptive" => Ok(Self::Adaptive),
-            "owned" => Ok(Self::Owned),
             "eager" => Ok(Self::Eager),
             "chunks" => Ok(Self::Chunks),
             "eager-chunks" => Ok(Self::EagerChunks),
-            _ => Err(format!(
-                "lines are used never, adaptive, owned, chunks, eager or eager-chunks, and not {name}"
-            )),
+            _ => {
+                Err(format!("lines are used never, adaptive, chunks, eager or eager-chunks, and not {name}"))
+            }
         }
     }
 }

@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 use spanvm_sync::Mutex;
 use spanvm_units::{GuestTime, NodeId, View};
 
-use crate::grain::LineUse;
 use crate::lending::KernelStalls;
 use crate::{Activity, Grouping, Hosts, Offer, Placement, Steering, Switches, Tally, WINDOW_TICKS};
 
@@ -35,7 +34,6 @@ pub struct Placer {
     vcpus: u64,
     devices: Option<NodeId>,
     switches: Switches,
-    lines: LineUse,
     tallies: Mutex<Tallies>,
 }
 
@@ -77,13 +75,7 @@ impl Offer {
 
 impl Placer {
     /// Starts afresh in a new view, with only the lesson of the last.
-    pub(crate) fn enter_view(
-        &mut self,
-        now: GuestTime,
-        offer: Option<Offer>,
-        switches: Switches,
-        lines: LineUse,
-    ) {
+    pub(crate) fn enter_view(&mut self, now: GuestTime, offer: Option<Offer>, switches: Switches) {
         let Tallies { running, staging, steering, stalls, .. } = self.tallies.get_mut();
         let lesson = steering.lesson().or(staging.tally.lesson).or(running.lesson);
         let tallies = Tallies {
@@ -91,15 +83,7 @@ impl Placer {
             stalls: stalls.for_next_view(),
             ..Tallies::default()
         };
-        *self = Self {
-            since: now,
-            offer,
-            vcpus: 0,
-            devices: None,
-            switches,
-            lines,
-            tallies: Mutex::leaf(tallies),
-        };
+        *self = Self { since: now, offer, vcpus: 0, devices: None, switches, tallies: Mutex::leaf(tallies) };
     }
 
     /// Learns the members of the view that has just been entered, and where it has the vCPUs.
@@ -170,7 +154,7 @@ impl Placer {
         } else if grouping.handle_epoch(tally.elapsed, &activities, tally.offer, next.is_some()) {
             steering.handle_new_group();
         }
-        steering.lacks_chunks = !self.lines.are_in_chunks();
+        steering.lacks_chunks = !self.switches.lines.are_in_chunks();
         *next = steering.handle_tally(tally);
         let lends = self.switches.lending.applies(&tally, next.is_some());
         *lender = next.or(*lender).or(self.devices).filter(|_| lends);
@@ -189,6 +173,10 @@ impl Placer {
     pub(crate) fn calls_for_pages(&self) -> bool {
         let tallies = self.tallies.lock();
         tallies.steering.calls_for_pages() || tallies.last.may_fit_one_node()
+    }
+
+    pub(crate) fn calls_for_chunks(&self) -> bool {
+        self.tallies.lock().steering.calls_for_chunks()
     }
 
     /// Where the vCPUs are to be after the next cut: gathered, or else on these hosts, or else where the view says.

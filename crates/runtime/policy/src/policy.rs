@@ -169,7 +169,7 @@ impl Policy {
     /// A view begins, after a failover at that host time if `failed_over_at` says so.
     pub fn on_view(&mut self, time: GuestTime, offer: Option<Offer>, failed_over_at: Option<Duration>) {
         let offer = offer.filter(|_| self.uses(Heuristic::Gathering));
-        self.placer.enter_view(time, offer, self.switches, self.grains.usage);
+        self.placer.enter_view(time, offer, self.switches);
         self.working_set.enter_view();
         let graced_since = failed_over_at.filter(|_| self.uses(Heuristic::RecoveryGrace));
         self.grace = graced_since.map(RecoveryGrace::after_failover).unwrap_or_default();
@@ -187,7 +187,7 @@ impl Policy {
         self.limits_dirtying.store(tally.is_output_pressing && !tally.is_repairing, Relaxed);
         self.has_booted.fetch_or(tally.has_booted, Relaxed);
         self.grains.has_programs.store(tally.has_booted, Relaxed);
-        if tally.is_busy_with_lines {
+        if tally.is_busy_with_lines || self.placer.calls_for_chunks() {
             self.grains.on_call_for_chunks();
         }
     }
@@ -510,11 +510,6 @@ impl Policy {
         let is_in_stream = history.streams.handle_use(page, access);
         // Runahead may have hidden the waits that start a stream.
         is_in_stream | (self.runahead.handle_use(page) && self.follows_stride(history, page, access))
-    }
-
-    /// A vCPU is about to clear a page that is not in its TLB.
-    pub fn on_clear(&self, history: &mut History, page: PageNumber) {
-        history.streams.handle_clear(page);
     }
 
     /// A chunk is about to fetch a line for reading, and has used the one before it.

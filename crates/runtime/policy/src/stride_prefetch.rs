@@ -5,8 +5,6 @@
 //! behind it, so at most half of what it fetches is wasted, and it asks for many at once, so that messages batch.
 //!
 //! A stream may also *stride* over a few pages at each step, as a walk through large records does. That takes more to start.
-//!
-//! A stream that clears memory asks for nothing beyond its huge page. The next may be blank, and a request would end that.
 
 use spanvm_units::{Access, PageNumber};
 
@@ -22,7 +20,6 @@ const WIDEST_WINDOW: usize = 128;
 const MOST_AHEAD_PER_NODE: usize = 2560;
 /// A cut takes back what was fetched for writing, so a window is small beside what an epoch may write.
 const WINDOWS_PER_EPOCH: usize = 4;
-const HUGE_PAGE_PAGES: u32 = 512;
 
 /// One vCPU's streams.
 pub struct Streams {
@@ -31,7 +28,6 @@ pub struct Streams {
     waited_for: [Option<PageNumber>; REMEMBERED_WAITS],
     /// Two, since a walk may touch both ends of each record.
     last_waits: [PageNumber; 2],
-    last_cleared: Option<PageNumber>,
 }
 
 struct Stream {
@@ -48,12 +44,7 @@ struct Stream {
 
 impl Default for Streams {
     fn default() -> Self {
-        Self {
-            streams: Vec::new(),
-            waited_for: [None; REMEMBERED_WAITS],
-            last_waits: [PageNumber(0); 2],
-            last_cleared: None,
-        }
+        Self { streams: Vec::new(), waited_for: [None; REMEMBERED_WAITS], last_waits: [PageNumber(0); 2] }
     }
 }
 
@@ -62,11 +53,6 @@ impl Streams {
         let limit = situation.write_limit_pages.filter(|_| access == Access::Write);
         let room = limit.map_or(usize::MAX, |limit| limit.div_ceil(WINDOWS_PER_EPOCH));
         WIDEST_WINDOW.min(MOST_AHEAD_PER_NODE / situation.vcpus).min(room) as u32
-    }
-
-    /// The vCPU is about to clear a page.
-    pub fn handle_clear(&mut self, page: PageNumber) {
-        self.last_cleared = Some(page);
     }
 
     /// The vCPU wants a page in its TLB. Says whether that is within a stream.
@@ -103,9 +89,7 @@ impl Streams {
     /// Fills the window of the stream that moved last, once half of it has been used.
     pub fn extend(&mut self, widest: impl FnOnce(Access) -> u32, mut ask: impl FnMut(Guess)) {
         let Some(stream) = self.streams.first_mut() else { return };
-        let most =
-            if self.last_cleared == Some(stream.page) { stream.steps_left_in_huge_page() } else { u32::MAX };
-        let window = stream.behind.min(widest(stream.asked)).min(most);
+        let window = stream.behind.min(widest(stream.asked));
         if stream.ahead <= window / 2 {
             (stream.ahead + 1..=window)
                 .for_each(|pages| ask((beside(stream.page, stream.step * pages as i32), stream.asked)));
@@ -115,11 +99,6 @@ impl Streams {
 }
 
 impl Stream {
-    fn steps_left_in_huge_page(&self) -> u32 {
-        let below = self.page.0 % HUGE_PAGE_PAGES;
-        (if self.step < 0 { below } else { HUGE_PAGE_PAGES - 1 - below }) / self.step.unsigned_abs()
-    }
-
     /// Moves on to a page, if it is expected. Later ones should be used as the last was, or as this one is.
     fn reach(&mut self, page: PageNumber, access: Access) -> bool {
         let distance = page.0.wrapping_sub(self.page.0).wrapping_mul(self.step.signum() as u32);

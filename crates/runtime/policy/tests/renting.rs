@@ -102,12 +102,3 @@ fn a_trial_of_spreading_leaves_a_gathered_node_as_it_was() {
     node.renting.on_gathering(false);
     assert!(!node.renting.is_on());
 }
-
-#[test]
-fn chunks_are_used_unasked_only_beside_a_hub() {
-    let in_chunks = |name: &str| {
-        let usage: spanvm_policy::LineUse = name.parse().unwrap();
-        [false, true].map(|has_hub| usage.in_view(has_hub).are_in_chunks())
-    };
-    assert_eq!(["", "owned", "chunks"].map(in_chunks), [[false, true], [false, false], [true, true]]);
-}

@@ -67,17 +67,3 @@ fn a_stream_that_ends_has_wasted_no_more_than_its_length_or_a_window() {
 fn scattered_pages_start_no_stream() {
     assert_eq!(replay((0..10_000).map(|step| (step * 7919 % 100_003, Read))).guesses, 0);
 }
-
-#[test]
-fn a_stream_that_clears_asks_for_nothing_beyond_its_huge_page() {
-    for pages in [Vec::from_iter(512..1024), Vec::from_iter((512..1024).rev())] {
-        let (mut streams, mut asked) = (Streams::default(), Vec::new());
-        for page in pages.iter().copied().map(PageNumber) {
-            streams.handle_clear(page);
-            if streams.handle_use(page, Write) || streams.handle_wait(page, Write) {
-                streams.extend(|_| WINDOW, |(page, _)| asked.push(page.0));
-            }
-        }
-        assert_eq!(asked, pages[3..]);
-    }
-}

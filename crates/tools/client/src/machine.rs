@@ -11,6 +11,7 @@ use spanvm_board::{Config, DiskConfig};
 use spanvm_disk::Export;
 use spanvm_job::{INITRAMFS, JOB_COMMAND_LINE, Place, Request, SETUP_WORD, SHELL_COMMAND_LINE, Staged};
 use spanvm_membership::{View, hub_of, numa_ranges};
+use spanvm_policy::LineUse;
 use spanvm_symbols::Sources;
 use spanvm_units::{MAX_RAM_BYTES, MAX_VCPUS, PAGE_BYTES, PageNumber};
 
@@ -211,8 +212,10 @@ impl Machine {
             ram: PageNumber(range.pages.start).address()..PageNumber(range.pages.end).address(),
         });
         let numa: Vec<_> = ranges.collect();
-        // A table that lay on one home would get only that home's cores, and its room for undo.
-        let interleaves = hub_of(view).is_some() && self.initrd.as_deref() == Some(INITRAMFS);
+        // Chunks would get only one home's cores for a table that lies there.
+        let interleaves = LineUse::from_environment() == Ok(LineUse::Chunks)
+            && hub_of(view).is_some()
+            && self.initrd.as_deref() == Some(INITRAMFS);
         let command_line =
             [if interleaves { "spanvm.memory=interleaved " } else { "" }, &self.command_line].concat();
         boot::prepare(&self.kernel, self.initrd.as_deref(), &command_line, &self.board, &numa)

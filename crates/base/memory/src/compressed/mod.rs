@@ -100,30 +100,6 @@ impl<'a> Compressed<'a> {
     }
 }
 
-/// Up to eight bytes of a compressed page, with no need for the rest. `mask` gives a word of its mask, and `pair` the
-/// two bytes at an offset in it.
-#[inline]
-pub(crate) fn load(
-    offset: usize,
-    bytes: usize,
-    mask: impl Fn(usize) -> u64,
-    pair: impl Fn(usize) -> u64,
-) -> u64 {
-    assert!((1..=8).contains(&bytes) && offset + bytes <= PAGE_BYTES);
-    let first = offset / 2;
-    let earlier = (0..first / 64).map(&mask).chain([mask(first / 64) & !(u64::MAX << (first % 64))]);
-    let start = MASK_BYTES + 2 * earlier.map(u64::count_ones).sum::<u32>() as usize;
-    let kept = (first..(offset + bytes).div_ceil(2)).filter(|at| mask(at / 64) >> (at % 64) & 1 == 1);
-    let placed =
-        kept.zip((start..).step_by(2)).map(|(at, from)| u128::from(pair(from)) << (16 * (at - first)));
-    (placed.sum::<u128>() >> (8 * (offset % 2))) as u64 & u64::MAX >> (64 - 8 * bytes)
-}
-
-/// Where a page's byte would be among so many compressed ones, if its zeros were spread evenly.
-pub(crate) fn likely_place(offset: usize, compressed_bytes: usize) -> usize {
-    MASK_BYTES + (compressed_bytes - MASK_BYTES) * offset / PAGE_BYTES
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -24,7 +24,6 @@ const COUNTS: &[&str] = &[
     "credited_writes",
     "evictions",
     "shed_frames",
-    "compressed_loads",
     "temporary_frames",
     "promotions",
     "prefetches",

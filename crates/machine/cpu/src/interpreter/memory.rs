@@ -81,9 +81,6 @@ impl Stretch<'_> {
         address: u64,
         destination: Destination,
     ) -> Result<u64, Stop> {
-        if let Some(value) = self.mmu.load_from_bus(address, BYTES)? {
-            return Ok(value);
-        }
         match self.mmu.locate(address, BYTES, Purpose::Load)? {
             Place::Ram(spot) => Ok(spot.frame.load::<BYTES>(spot.offset)),
             Place::Split(spots) => Ok(split_bytes(spots, BYTES)

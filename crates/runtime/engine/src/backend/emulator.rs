@@ -442,10 +442,6 @@ impl<M: GuestMemory> Bus for MemoryBus<'_, M> {
         }
     }
 
-    fn load(&mut self, page: PageNumber, offset: usize, bytes: usize) -> Option<u64> {
-        self.memory.load(page, offset, bytes)
-    }
-
     fn is_rented(&self, page: PageNumber) -> bool {
         self.memory.is_rented(page)
     }

@@ -145,9 +145,6 @@ pub(crate) trait GuestMemory {
     /// The same for a page that code is translated from, which must not change until then.
     fn seal(&mut self, page: PageNumber, tlb: TlbId) -> Option<Frame>;
 
-    /// As [`Bus::load`](spanvm_cpu::Bus::load).
-    fn load(&mut self, page: PageNumber, offset: usize, bytes: usize) -> Option<u64>;
-
     /// As [`Bus::is_blank`](spanvm_cpu::Bus::is_blank).
     fn is_blank(&mut self, page: PageNumber) -> Option<bool>;
 

@@ -83,7 +83,7 @@ impl Tlbs {
                 Guards::default(),
             )),
         };
-        let of_chunks = count..count + if cx.line_use(view).allows_chunks(are_gathered) { vcpus } else { 0 };
+        let of_chunks = count..count + if cx.switches.lines.allows_chunks(are_gathered) { vcpus } else { 0 };
         Self {
             all: (0..of_chunks.end).map(entry).collect(),
             for_harts: count,

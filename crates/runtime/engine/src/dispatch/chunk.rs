@@ -245,7 +245,7 @@ pub(super) fn handle_answer(
 
 /// Undoes every open chunk just before a cut, and ends every hold and every wait for homes.
 pub(super) fn undo_all(guest: &Dispatcher) {
-    for slot in (0..guest.vcpus.len()).filter(|_| guest.node.policy.grains.usage.are_in_chunks()) {
+    for slot in (0..guest.vcpus.len()).filter(|_| guest.node.cx.switches.lines.are_in_chunks()) {
         let effects = guest.vcpus.change(&guest.node, slot, |state| {
             if state.is_in_chunk() {
                 Chunks { guest, slot, state }.end(false);

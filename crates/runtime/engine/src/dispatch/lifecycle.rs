@@ -140,14 +140,14 @@ impl Dispatcher {
         let (now, time) = (cx.host.now(), checkpoints.time);
         let may_gather = cx.host.may_gather() && view.members.len() > 1;
         let offer = Offer::of(cx.me, cx.host.cores(), view.shape.vcpus.into()).filter(|_| may_gather);
+        policy.on_view(time, offer, is_failover.then_some(now));
+        policy.placer.learn_hosts(&view);
         let (frames, ram_pages) = (cx.pool.budget_pages(), view.shape.ram_pages as usize);
         let was_renting = policy.grains.renting.is_on();
-        policy.grains = Grains::new(cx.line_use(&view), ram_pages, frames, room.working_pages as usize);
+        policy.grains = Grains::new(cx.switches.lines, ram_pages, frames, room.working_pages as usize);
         if was_renting {
             policy.grains.renting.begin(now);
         }
-        policy.on_view(time, offer, is_failover.then_some(now));
-        policy.placer.learn_hosts(&view);
         let epoch = view.resume.as_ref().map_or(Epoch(0), |resume| resume.epoch).next();
         let node = LocalNode::new(cx, view, epoch, time, policy);
 

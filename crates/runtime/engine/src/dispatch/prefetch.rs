@@ -30,7 +30,7 @@ pub(super) fn sort_by_grain(guest: &Dispatcher, wanted: &[Want]) -> Vec<(LineNum
         let guess = match want {
             // A guess would take the words of others.
             Want::Line(line, _)
-                if grains.is_split(line.page()) && !node.policy.grains.usage.are_in_chunks() =>
+                if grains.is_split(line.page()) && !node.cx.switches.lines.are_in_chunks() =>
             {
                 continue;
             }

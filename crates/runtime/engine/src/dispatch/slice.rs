@@ -3,6 +3,7 @@
 use spanvm_coherence::TlbId;
 use spanvm_cpu::{Delegation, Exit, Hart, Lookup, Swept, Want};
 use spanvm_memory::Frame;
+use spanvm_policy::compression::TEMPORARY_FRAMES_PER_SLICE;
 use spanvm_policy::{Advice, Conflicts, Cpu, Effort, Ending, HEADWAY_INSTRUCTIONS, Heuristic, History, Miss};
 use spanvm_profile::Count;
 use spanvm_units::{Access, GuestTime, LineNumber, PageNumber, Words};
@@ -180,6 +181,10 @@ impl Slice<'_> {
         if written_pages > 0 && cpu.is_user && self.state.cpu().is_user {
             node.policy.on_program_writes(&mut self.state.history, node.epoch, written_pages, node.now());
         }
+        if self.worker.temporary_frames.are_many() {
+            let instructions = self.state.cpu().retired.wrapping_sub(cpu.retired);
+            node.policy.grains.on_full_slice(TEMPORARY_FRAMES_PER_SLICE, instructions);
+        }
         guest.memory(|memory| {
             lines.inspect(|_| memory.return_lines(id));
             memory.end_lease_use(&mut lease);
@@ -323,20 +328,11 @@ impl GuestMemory for SliceMemory<'_> {
         self.guest.memory(|memory| memory.seal(page, tlb))
     }
 
-    fn load(&mut self, page: PageNumber, offset: usize, bytes: usize) -> Option<u64> {
-        let (guest, node) = (self.guest, &self.guest.node);
-        if !node.policy.compresses() || node.cx.pool.is_roomy() {
-            return None;
-        }
-        guest.memory(|memory| memory.load_compressed(page, offset, bytes, self.temporary_frames))
-    }
-
     fn is_blank(&mut self, page: PageNumber) -> Option<bool> {
         let (guest, node) = (self.guest, &self.guest.node);
         if !node.is_ram(page) || !node.policy.uses(Heuristic::Leases) {
             return Some(false);
         }
-        node.policy.on_clear(self.history, page);
         let is_blank =
             guest.memory(|memory| memory.is_blank(page, guest.vcpus.id_in(self.slot), &mut self.lease));
         self.advice = is_blank.is_none().then_some(Advice::AwaitLease);

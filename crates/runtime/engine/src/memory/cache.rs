@@ -11,7 +11,7 @@ use spanvm_policy::{Heuristic, RecentWrites, WORKING_SET_PAGES_PER_SHARD, compre
 use spanvm_profile::Count;
 use spanvm_units::{Access, PageNumber};
 
-use super::compression::{CompressedCopies, Visits};
+use super::compression::CompressedCopies;
 use crate::backend::Backend;
 use crate::node::LocalNode;
 use crate::wire::{Claim, Request};
@@ -173,11 +173,6 @@ impl Cache {
         self.pages.copies() + self.compressed.frames()
     }
 
-    /// Whether some pages have yet to leave the TLBs, and so to give up their frames.
-    pub fn is_revoking(&self) -> bool {
-        !self.revoking.is_empty()
-    }
-
     /// Starts to compress or to evict some copies, unless the last are still leaving the TLBs. Says whether it has.
     pub fn trim(&mut self, node: &LocalNode) -> bool {
         let Self { pages, compressed, actions, revoking, .. } = self;
@@ -213,29 +208,11 @@ impl Cache {
         }
     }
 
-    /// Does a load, if its page is compressed and had better stay so. No TLB has such a page, so nothing can be writing it.
-    pub fn load_compressed(
-        &mut self,
-        page: PageNumber,
-        offset: usize,
-        bytes: usize,
-        visits: &mut Visits,
-    ) -> Option<u64> {
-        let stays = self.pages.is_compressed(page)
-            && self.pages.has_right(page, Access::Read)
-            && !self.is_busy(page, visits)
-            && visits.admit_load(page);
-        stays.then(|| self.compressed.load(page, offset, bytes))
-    }
-
-    /// A slice wants a compressed copy. Says whether that is busy enough to keep a frame.
-    pub fn is_busy(&mut self, page: PageNumber, visits: &mut Visits) -> bool {
-        visits.begin(page, || self.compressed.note_use(page, self.pages.copies()))
-    }
-
-    /// Gives a compressed copy a frame, for now.
-    pub fn decompress(&mut self, node: &LocalNode, page: PageNumber) {
-        self.pages.handle_decompressed(page, self.compressed.take(node, page));
+    /// Gives a compressed copy a frame, for now. Says whether the page is busy enough to keep it.
+    pub fn decompress(&mut self, node: &LocalNode, page: PageNumber) -> bool {
+        let (frame, is_busy) = self.compressed.take(node, page, self.pages.copies());
+        self.pages.handle_decompressed(page, frame);
+        is_busy
     }
 
     /// A copy that was decompressed keeps its frame.

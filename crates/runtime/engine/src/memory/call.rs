@@ -93,17 +93,6 @@ impl Call<'_> {
         self.at(page, |shard| shard.map(page, access, tlb, temporary))
     }
 
-    /// Does a load, if its page is compressed and had better stay so.
-    pub fn load_compressed(
-        &mut self,
-        page: PageNumber,
-        offset: usize,
-        bytes: usize,
-        temporary: &mut TemporaryFrames,
-    ) -> Option<u64> {
-        self.at(page, |shard| shard.cache.load_compressed(page, offset, bytes, &mut temporary.visits))
-    }
-
     /// How many pages this node has granted itself for this call to map.
     pub fn own_grants(&self) -> u32 {
         self.pending.own_grants
@@ -411,7 +400,7 @@ impl Call<'_> {
         let pool = &self.node.cx.pool;
         for _ in (0..SHARDS_TRIMMED_AT_ONCE).take_while(|_| pool.is_short()) {
             *last = (*last + 1) % self.memory.shards.len();
-            if !self.in_shard(*last, |shard| shard.make_room(0)) {
+            if self.in_shard(*last, |shard| shard.cache.trim(shard.node).then(|| shard.act())).is_none() {
                 return;
             }
         }

@@ -125,7 +125,7 @@ impl Call<'_> {
         let node = self.node;
         let is_own = |line| node.home_of_line(line) == Some(node.id);
         match ask {
-            _ if !node.policy.grains.usage.are_in_chunks() || request.0.1.0 >= node.view.shape.vcpus => {
+            _ if !node.cx.switches.lines.are_in_chunks() || request.0.1.0 >= node.view.shape.vcpus => {
                 Err(Refused::Misplaced("a chunk"))
             }
             Ask::Peek(lines) if lines.iter().all(|&(line, _)| is_own(line)) => {

@@ -110,9 +110,8 @@ impl OpenShard<'_> {
     #[cold]
     fn cross(&mut self) {
         assert_eq!(self.epoch.next(), self.node.epoch, "a shard crosses every cut");
-        let (mut dropped, mut written) = (Vec::new(), 0);
+        let mut dropped = Vec::new();
         if self.node.is_protected() {
-            written = self.cache.pages.writable_pages();
             dropped = self.cache.end_epoch(self.node, self.common.shards);
             while !self.cache.actions.is_empty() {
                 self.act_as_holder();
@@ -122,14 +121,6 @@ impl OpenShard<'_> {
         self.home.begin_epoch(&self.common.undo);
         dropped.into_iter().for_each(|page| self.cache.pages.evict(page, &mut self.cache.actions));
         self.settle();
-        // The lanes keep what was written back in the pool until it is acknowledged, and a cut can send most of the cache.
-        // A shard cannot be trimmed while it writes back, so this one makes room for those that the workers cross next.
-        let coming = written * self.node.cx.host.cores().min(self.common.shards);
-        for _ in 0..written {
-            if self.cache.is_revoking() || !self.make_room(coming) {
-                break;
-            }
-        }
     }
 
     /// A page's frame for a hart's TLB, and what that may do with it.
@@ -161,7 +152,7 @@ impl OpenShard<'_> {
         page: PageNumber,
         access: Access,
         tlb: TlbId,
-        mut temporary: Option<&mut TemporaryFrames>,
+        temporary: Option<&mut TemporaryFrames>,
     ) -> Option<(Frame, Access)> {
         let mut mapped = self.cache.pages.map(page, access, tlb);
         if mapped.is_none() && access == Access::Write && self.wake_if_dormant(page) {
@@ -170,10 +161,9 @@ impl OpenShard<'_> {
         if mapped.is_some() || !self.cache.pages.is_compressed(page) {
             return mapped.or_else(|| self.map_own(page, access, tlb));
         }
-        temporary.take_if(|temporary| self.cache.is_busy(page, &mut temporary.visits));
-        self.cache.decompress(self.node, page);
+        let is_busy = self.cache.decompress(self.node, page);
         let mapped = self.cache.pages.map(page, access, tlb);
-        match temporary.filter(|_| mapped.is_some() && !self.node.cx.pool.is_roomy()) {
+        match temporary.filter(|_| mapped.is_some() && !is_busy && !self.node.cx.pool.is_roomy()) {
             Some(temporary) => temporary.add(page),
             None => {
                 self.cache.promote(self.node, page);
@@ -327,13 +317,6 @@ impl OpenShard<'_> {
             self.cache.trim(self.node);
         }
         self.act();
-    }
-
-    /// Trims the cache once, if so many more frames would leave the pool short. Says whether it has.
-    pub fn make_room(&mut self, pages: usize) -> bool {
-        let has_trimmed = self.node.cx.pool.is_short_after(pages) && self.cache.trim(self.node);
-        self.act();
-        has_trimmed
     }
 
     pub fn act(&mut self) {

@@ -1,19 +1,17 @@
 //! A home, and a peer that sends it what no sound node would.
 
-use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use spanvm_board::boot::Segment;
 use spanvm_board::{Config, DiskRequest};
 use spanvm_coherence::Need;
 use spanvm_membership::{Member, Shape, View, first_view};
-use spanvm_memory::{Compressor, Frame, Pool};
+use spanvm_memory::Pool;
 use spanvm_policy::WriteShare;
-use spanvm_profile::Count;
 use spanvm_sync::Mutex;
 use spanvm_units::{
     Access, Epoch, GuestTime, Lane, NodeId, PAGE_BYTES, PageNumber, RAM_BASE, Tolerance, VcpuId, ViewId,
@@ -22,7 +20,7 @@ use spanvm_units::{
 
 use super::line_batch::{Batch, Record, records};
 use crate::wire::{Claim, Coherence, Content, Envelope, Message, Refused, Request, Stamp};
-use crate::{BootSpec, Engine, Handover, Host, Switches, Translation, Worked, Worker};
+use crate::{BootSpec, Engine, Handover, Host, Switches, Translation, Worker};
 
 const HOME: NodeId = NodeId(1);
 const PEER: NodeId = NodeId(2);
@@ -40,10 +38,9 @@ const SHAPE: Shape = Shape {
     tolerance: Tolerance::ONE_LOSS,
 };
 
-/// A host that only keeps what is sent, and counts the pages that change hands. Once it has a pool, each page that is
-/// sent takes a frame there, as in a lane that is backed up.
+/// A host that only keeps what is sent, and counts the pages that change hands.
 #[derive(Default)]
-struct Sent(Mutex<Vec<Vec<u8>>>, AtomicUsize, OnceLock<Arc<Pool>>);
+struct Sent(Mutex<Vec<Vec<u8>>>, AtomicUsize);
 
 struct Home {
     engine: Engine,
@@ -59,29 +56,25 @@ impl Home {
 
     /// The same, but for a program at the start of RAM.
     fn running(program: &[u32]) -> Self {
-        Self::shaped(SHAPE, BUDGET_PAGES, program)
-    }
-
-    fn shaped(shape: Shape, budget_pages: u32, program: &[u32]) -> Self {
         let address = |id| SocketAddr::from(([127, 0, 0, 1], id as u16));
         let member = |id| Member {
             id: NodeId(id),
             address: address(id),
             pid: id,
-            budget_pages,
+            budget_pages: BUDGET_PAGES,
             spill_pages: u32::MAX,
             file_system: 0,
         };
-        let view = Arc::new(first_view(shape, (1..=3).map(member).collect()).unwrap());
-        let ram = Segment { address: RAM_BASE, bytes: vec![1; shape.ram_pages as usize * PAGE_BYTES] };
+        let view = Arc::new(first_view(SHAPE, (1..=3).map(member).collect()).unwrap());
+        let ram = Segment { address: RAM_BASE, bytes: vec![1; SHAPE.ram_pages as usize * PAGE_BYTES] };
         let code = Segment {
             address: RAM_BASE,
             bytes: program.iter().flat_map(|word| word.to_le_bytes()).collect(),
         };
         let board =
-            Config { vcpus: shape.vcpus.into(), ram_bytes: ram.bytes.len() as u64, ..Config::default() };
+            Config { vcpus: SHAPE.vcpus.into(), ram_bytes: ram.bytes.len() as u64, ..Config::default() };
         let spec = BootSpec { view: view.clone(), board, entry: RAM_BASE, device_tree: 0 };
-        let (sent, pool) = (Arc::<Sent>::default(), Pool::new(budget_pages as usize, None).unwrap());
+        let (sent, pool) = (Arc::<Sent>::default(), Pool::new(BUDGET_PAGES as usize, None).unwrap());
         Self { engine: Engine::boot(HOME, sent.clone(), pool, &spec, &[ram, code]), view, sent }
     }
 
@@ -98,32 +91,6 @@ impl Home {
         let mut batch = Batch::default();
         batch.push(self.pages().next().unwrap().line_at(0), record);
         self.hear(epoch, Message::LinesForHome(VcpuId(1), batch.bytes()))
-    }
-
-    /// Grants what the node asks of other homes, with content that does not compress, until it asks for no more.
-    fn run_with_grants(&self) {
-        let (frame, mut compressor, mut worker) = (Frame::leak(), Compressor::default(), Worker::default());
-        (0..PAGE_BYTES).for_each(|offset| frame.store::<1>(offset, 1));
-        let stamp = Stamp { view: self.view.id, epoch: RUNNING, time: GuestTime(0) };
-        let mut held = BTreeSet::new();
-        while !matches!(self.engine.work(&mut worker), Worked::No) {
-            let sent = std::mem::take(&mut *self.sent.0.lock());
-            for bytes in sent {
-                if let Ok(Envelope::Guest(_, Message::Coherence(page, Coherence::Request(request)))) =
-                    Envelope::decode(&bytes)
-                {
-                    let content = if held.insert(page) {
-                        Content::of(Some(frame), &mut compressor)
-                    } else {
-                        Content::Unchanged
-                    };
-                    let grant = Coherence::Grant(request.access, content);
-                    let answer =
-                        postcard::to_stdvec(&Envelope::Guest(stamp, Message::Coherence(page, grant)));
-                    self.engine.handle_message(self.view.home_of(page), &answer.unwrap()).unwrap();
-                }
-            }
-        }
     }
 }
 
@@ -206,39 +173,8 @@ fn a_slice_takes_many_of_its_own_nodes_pages_but_not_all() {
     }
 }
 
-#[test]
-fn a_full_cache_gives_way_to_the_write_backs_of_a_cut() {
-    // auipc a2, 0xa00; auipc a3, 0xfff; addi a3, a3, -4; lui a1, 1; mv a0, a2
-    let bounds = [0x00a0_0617, 0x00ff_f697, 0xffc6_8693, 0x0000_15b7, 0x0006_0513];
-    // 1: add a0, a0, a1; ld a4, 0(a0); bne a0, a3, 1b
-    let read = [0x00b5_0533, 0x0005_3703, 0xfed5_1ce3];
-    // 1: sd a1, 0(a0); three times sub a0, a0, a1; bltu a2, a0, 1b; wfi
-    let write = [0x00b5_3023, 0x40b5_0533, 0x40b5_0533, 0x40b5_0533, 0xfea6_68e3, 0x1050_0073];
-    // Small slabs make few shards, so each writes back more than one trim frees.
-    let shape = Shape { slab_pages: 8, ..SHAPE };
-    let home = Home::shaped(shape, SHAPE.ram_pages, &[&bounds[..], &read, &write].concat());
-    home.run_with_grants();
-    let pool = home.sent.2.get_or_init(|| home.engine.pool());
-    while !pool.is_short() {
-        pool.allocate();
-    }
-    let free_pages = pool.free_pages();
-    // Any message from the next epoch makes the node cut.
-    home.hear(RUNNING.next(), Message::CreditWanted).unwrap();
-    let mut worker = Worker::default();
-    while !matches!(home.engine.work(&mut worker), Worked::No) {}
-    let written = home.engine.readings().counts.get(Count::WriteBacks) as usize;
-    assert_eq!(pool.usage().peak_spilled_pages, 0);
-    assert!(written > free_pages, "{written} write-backs fit in {free_pages} frames");
-}
-
 impl Host for Sent {
     fn send(&self, _: NodeId, _: Lane, message: &[u8]) {
-        if let Some(pool) = self.2.get() {
-            for _ in 0..message.len() / PAGE_BYTES {
-                pool.allocate();
-            }
-        }
         self.0.lock().push(message.into());
     }
 
