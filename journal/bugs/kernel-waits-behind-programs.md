@@ -24,3 +24,21 @@ The single waits of over 5 s are [an open bug](crowded-kernel-stands-still.md).
 **Cost.** A gathered program waits for the kernels of other vCPUs, by at most a quantum of each. `idba_ud` on the short genome, with 12 vCPUs on nodes of two cores of a busy machine, took 17.3 to 19.8 s in five runs of several kinds
 with it, and 36.2 s in a sixth, for which no cause was found. Without it seven runs took 12.6 to 20.6 s. In a separate review, with ten nodes on four cores of a busy machine, alternate runs took 44.5, 31.7, 41.3 and 29.6 s with it,
 and 33.3, 37.6, 26.8 and 27.0 s without. The runs differ by more than that, and [the whole genome](README.md) shows no cost.
+
+## Why its test failed now and then
+
+It failed one CI with a median of 6 s, and one run in ten on a busy machine. There were two more causes.
+
+- **Load control went on preferring a vCPU after its own verdict that this did not pay.** Only the waiting stopped. So 62 of 64 vCPUs shared a fifth of the turns, for a term of minutes. Nobody is preferred now while it does not pay.
+- **A visit waited behind the job's threads in the guest's own scheduler.** It now has a real-time priority, which its command does not inherit. The runner is also linked statically, and so starts in fewer pages.
+
+| On four cores of a busy machine | The medians of seven, s |
+|---|---|
+| Before, with or without the static runner | 1.1, 1.3, 1.3, 2.1, 2.6, 3.6, 4.2, 4.2, 4.5, 5.7 |
+| The priority alone | 1.3, 1.3, 3.6, 3.7 |
+| No load control at all | 0.8, 1.0, 1.9, 2.8 |
+| That, with the priority | 0.6, 0.6, 1.6, 1.7 |
+| Both fixes | 0.5, 0.6, 0.6, 0.7, 1.7, 1.8, 1.8, 2.1, 2.3, 2.8, 2.9, 3.9 |
+
+The first `exec`, which comes before the verdict, still took up to 8.7 s. The test of the first fix is `no_vcpu_is_preferred_once_that_has_not_paid`.
+A `cp` of a large file can now take most of one vCPU from the job.

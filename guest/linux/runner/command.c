@@ -7,6 +7,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <pthread.h>
+#include <sched.h>
 #include <signal.h>
 #include <stdatomic.h>
 #include <stdio.h>
@@ -122,6 +123,8 @@ _Noreturn void become_command(char **arguments, int standard[3]) {
     if (isatty(STDIN_FILENO))
         ioctl(STDIN_FILENO, TIOCSCTTY, 0);
     signal(SIGPIPE, SIG_DFL);
+    if (sched_setscheduler(0, SCHED_OTHER, &(struct sched_param){0}) != 0)
+        _exit(OWN_ERROR);
     execute(arguments);
 }
 

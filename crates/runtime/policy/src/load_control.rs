@@ -6,6 +6,7 @@
 //!
 //! Such waiting pays if the preferred vCPUs then get their data into the cache, and stop missing. If they still miss often
 //! when the whole cache has been replaced twice, they share one large table, and only more misses in flight can help.
+//! Nobody is preferred then, since that would only starve the rest.
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,7 +15,7 @@ use spanvm_sync::Mutex;
 
 const ENOUGH_INSTRUCTIONS_PER_MISS: u64 = 12_000;
 const POOR_ROUNDS: u32 = 2;
-/// Then nobody waits for so many rounds, and for twice as many if that happens again.
+/// Then nobody is preferred for so many rounds, and for twice as many if that happens again.
 const FIRST_BACKOFF_ROUNDS: u32 = 8;
 const LONGEST_BACKOFF_ROUNDS: u32 = 64;
 const MISSES_PER_REPORT: u64 = 256;
@@ -48,7 +49,7 @@ impl Term {
     }
 }
 
-/// Whether it pays, on one node, for a core to wait for its preferred vCPU.
+/// Whether it pays, on one node, for a core to prefer a vCPU.
 pub struct LoadControl {
     pays: AtomicBool,
     /// A round has as many misses as the node has pages.
@@ -100,11 +101,12 @@ impl LoadControl {
         // Another vCPU that is kept waiting until a cut has taken its page again would never get anywhere.
         term.is_awaiting &= is_preferred || slice.instructions > 0;
         term.slices_in_a_row = if is_preferred { term.slices_in_a_row.saturating_add(1) } else { 0 };
-        if is_preferred && term.instructions_left > 0 {
+        let pays = self.pays.load(Relaxed);
+        if is_preferred && term.instructions_left > 0 && pays {
             term.instructions_left = term.instructions_left.saturating_sub(slice.instructions);
-            (term.slices_passed, term.is_awaiting) = (0, slice.misses > 0 && self.pays.load(Relaxed));
-        } else if term.instructions_left == 0 || term.slices_passed > MOST_SLICES_PASSED {
-            let is_chosen = is_candidate && !is_preferred;
+            (term.slices_passed, term.is_awaiting) = (0, slice.misses > 0);
+        } else if term.instructions_left == 0 || term.slices_passed > MOST_SLICES_PASSED || !pays {
+            let is_chosen = is_candidate && !is_preferred && pays;
             term.instructions_left = if is_chosen { TERM_INSTRUCTIONS } else { 0 };
             (term.slices_passed, term.is_awaiting) = (0, false);
             return Some(is_chosen);
