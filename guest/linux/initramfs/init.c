@@ -11,6 +11,7 @@
 #include <string.h>
 #include <sys/mount.h>
 #include <sys/sendfile.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysinfo.h>
 #include <termios.h>
@@ -66,6 +67,13 @@ static void install(const char *source, const char *target) {
     while (check(sendfile(to, from, NULL, 1 << 20), "write to the root disk") > 0)
         continue;
     check(close(to), "write to the root disk");
+    unlink(source);  // This frees its memory.
+}
+
+// The runner does what the name that it was started by says.
+static void name_runner(const char *name) {
+    unlink(name);
+    check(symlink("/usr/sbin/runner", name), "write to the root disk");
 }
 
 // As `numactl --interleave=all`, for every process.
@@ -86,7 +94,11 @@ int main(int count, char **arguments) {
     check(mount(device, ROOT, "ext4", 0, mount_options), "mount the root disk");
     check(mount("/dev", ROOT "/dev", NULL, MS_MOVE, NULL), "mount /dev on the root disk");
     install("/runner", ROOT "/usr/sbin/runner");
-    install("/in-container", ROOT "/usr/bin/in-container");
+    mkdir(ROOT "/usr/lib/spanvm", 0755);
+    install("/emulate-x86-64", ROOT "/usr/lib/spanvm/emulate-x86-64");
+    install("/describe-x86-64", ROOT "/usr/lib/spanvm/describe-x86-64");
+    name_runner(ROOT "/usr/lib/spanvm/foreign");
+    name_runner(ROOT "/usr/bin/in-container");
     unlink("/init");  // This frees its memory.
     if (chdir(ROOT) != 0 || mount(".", "/", NULL, MS_MOVE, NULL) != 0 || chroot(".") != 0)
         err(1, "cannot enter the root disk");

@@ -1,164 +1,126 @@
-// `in-container`: a command among the files of an unpacked container.
+// `in-container`: a command among the files of a container.
 //
-// The command sees the guest's /job, /tmp, inputs and mounts at their own paths, and starts in the caller's folder.
-// Each of those is mounted over the container, in a mount namespace that ends with the command.
+// A container has one root for as long as the guest runs, so each command sees what the others have written. A folder that
+// can be written is that root itself. Any other container gets an overlay, whose changes are on the guest's disk.
 
-#include <err.h>
 #include <errno.h>
 #include <fcntl.h>
-#include <libgen.h>
-#include <limits.h>
-#include <mntent.h>
-#include <sched.h>
-#include <stdio.h>
+#include <stdarg.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/file.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include "runner.h"
+#include "container.h"
 
-#define NEW_ROOT "/run/container"
+#define OPENER "/usr/lib/spanvm/open-container"
 
-enum { CANNOT_RUN = 126 };
+enum { MISUSED = 2, CANNOT_OPEN = 125 };
 
-// A path of the guest's, and a copy of the mounts at and below it.
-struct binding {
-    char *path;
-    int tree;
-};
-
-static struct binding *bindings;
-static size_t binding_count;
-static int mirrors;  // NEW_ROOT as it is on the root disk, under any mount
-
-static void require(bool is_done, const char *path) {
-    if (!is_done)
-        err(CANNOT_RUN, "cannot set up %s for the container", path);
-}
-
-static int copy_tree(int folder, const char *name) {
-    return open_tree(folder, name, OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_RECURSIVE);
-}
-
-static void attach_tree(int tree, const char *path) {
-    require(move_mount(tree, "", AT_FDCWD, path, MOVE_MOUNT_F_EMPTY_PATH | MOVE_MOUNT_T_SYMLINKS) == 0, path);
-    close(tree);
-}
-
-// The job may have removed an input, or hidden one mount under another.
-static void add_binding(const char *path) {
-    if (strcmp(path, "/") == 0)
+void require(bool is_done, const char *subject) {
+    if (is_done)
         return;
-    int tree = copy_tree(AT_FDCWD, path);
-    if (tree < 0 && errno == ENOENT)
+    fprintf(stderr, "spanvm: cannot set up %s for the container: %m\n", subject);
+    _exit(CANNOT_OPEN);
+}
+
+_Noreturn void refuse(const char *reason) {
+    fprintf(stderr, "spanvm: cannot open the container: %s\n", reason);
+    _exit(CANNOT_OPEN);
+}
+
+char *format(const char *pattern, ...) {
+    char *text;
+    va_list values;
+    va_start(values, pattern);
+    require(vasprintf(&text, pattern, values) >= 0, "memory");
+    va_end(values);
+    return text;
+}
+
+int lock_folder(const char *path) {
+    int folder = open(path, O_DIRECTORY | O_CLOEXEC);
+    require(folder >= 0 && flock(folder, LOCK_EX) == 0, path);
+    return folder;
+}
+
+// A name that a folder keeps whatever is written in it.
+static char *identify(const char *folder) {
+    struct stat status;
+    require(stat(folder, &status) == 0, folder);
+    return format("%ju-%ju", (uintmax_t)status.st_dev, (uintmax_t)status.st_ino);
+}
+
+// Makes `root` in the current folder. Overlayfs parses its options, so they hold none of the user's names.
+static void make_overlay(const char *folder) {
+    make_parents("changes/");
+    make_parents("work/");
+    make_parents("root/");
+    unlink("image");
+    require(symlink(folder, "image") == 0, folder);
+    if (mount("overlay", "root", "overlay", 0, "lowerdir=image,upperdir=changes,workdir=work,redirect_dir=on") == 0)
         return;
-    require(tree >= 0 && (bindings = reallocarray(bindings, binding_count + 1, sizeof *bindings)), path);
-    bindings[binding_count] = (struct binding){strdup(path), tree};
-    require(bindings[binding_count++].path, path);
+    // The kernel in an image of format 1 has no overlayfs.
+    require(errno == ENODEV && run_tool((char *[]){"/usr/bin/cp", "-a", "image/.", "root", NULL}, -1), "an overlay");
 }
 
-static void find_bindings(const char *start) {
-    add_binding("/job");
-    add_binding("/tmp");
-    add_binding(start);
-    FILE *mounts = setmntent("/proc/self/mounts", "re");
-    for (struct mntent *mount; mounts && (mount = getmntent(mounts));)
-        add_binding(mount->mnt_dir);
-    require(mounts && !ferror(mounts), "/proc/self/mounts");
-    char *path = NULL;
-    FILE *inputs = fopen(INPUT_LIST, "re");
-    for (size_t capacity = 0; inputs && getdelim(&path, &capacity, 0, inputs) > 0;)
-        add_binding(path);
-    require(inputs ? !ferror(inputs) : errno == ENOENT, INPUT_LIST);
-}
-
-// Whether another binding brings this one along.
-static bool is_covered(const struct binding *binding) {
-    for (const struct binding *other = bindings; other < bindings + binding_count; other++)
-        if (path_below(other->path, binding->path) && (other < binding || strcmp(other->path, binding->path) != 0))
-            return true;
-    return false;
-}
-
-static bool make_empty(const char *path, bool is_folder) {
-    return (is_folder ? mkdir(path, 0755) : mknod(path, S_IFREG | 0644, 0)) == 0;
-}
-
-// It is on the root disk, so a result that is written there counts as a file of the job's, and is kept with that disk.
-static void mount_new_folder(const char *place) {
-    char name[16];
-    for (unsigned number = getpid(); sprintf(name, "%u", number), mkdirat(mirrors, name, 0755) != 0; number++)
-        require(errno == EEXIST, NEW_ROOT);
-    attach_tree(copy_tree(mirrors, name), place);
-}
-
-// Mounts at `place` a folder that can be written, and that has the entries of `source`.
-static void mirror(const char *source, const char *place) {
-    DIR *folder = opendir(source);
-    require(folder, source);
-    mount_new_folder(place);
-    for (struct dirent *entry; errno = 0, entry = readdir(folder);) {
-        char path[PATH_MAX], target[PATH_MAX] = "";
-        struct stat file;
-        if (!is_child(entry))
-            continue;
-        require(snprintf(path, sizeof path, "%s/%s", place, entry->d_name) < PATH_MAX, path);
-        require(fstatat(dirfd(folder), entry->d_name, &file, AT_SYMLINK_NOFOLLOW) == 0, path);
-        if (S_ISLNK(file.st_mode)) {
-            require(readlinkat(dirfd(folder), entry->d_name, target, sizeof target - 1) > 0 && symlink(target, path) == 0, path);
-        } else {
-            require(make_empty(path, S_ISDIR(file.st_mode)), path);
-            attach_tree(copy_tree(dirfd(folder), entry->d_name), path);
-        }
+static char *open_read_only(const char *folder) {
+    char *opened = format(CONTAINERS "/%s/", identify(folder));
+    make_parents(opened);
+    int lock = lock_folder(opened);
+    require(fchdir(lock) == 0, opened);
+    if (access("ready", F_OK) != 0) {
+        make_overlay(folder);
+        require(mkdir("ready", 0755) == 0, opened);
     }
-    require(errno == 0, source);
-    closedir(folder);
+    close(lock);
+    return format("%sroot", opened);
 }
 
-// The container may be read-only, or have something else by that name. Then the entry is made in a mirror of its folder.
-static void make_entry(const char *path, bool is_folder) {
-    if (make_empty(path, is_folder))
-        return;
-    char *parent = dirname(strdupa(path));
-    if (strcmp(parent, "/") != 0)
-        mirror(parent, parent);
-    umount2(path, MNT_DETACH | UMOUNT_NOFOLLOW);
-    remove(path);
-    require(make_empty(path, is_folder), path);
+// Also opens the list of the image's variables.
+static char *open_packed(char *source, FILE **variables) {
+    if (access(OPENER, F_OK) != 0)
+        refuse("this image runs only unpacked containers: build it again");
+    FILE *answer = open_memory();
+    char *opened;
+    require(answer, "memory");
+    if (!run_tool((char *[]){OPENER, source, NULL}, fileno(answer)))
+        _exit(CANNOT_OPEN);
+    rewind(answer);
+    require(fscanf(answer, "%ms", &opened) == 1, source);
+    require((*variables = fopen(format("%s/variables", opened), "re")), opened);
+    return format("%s/root", opened);
 }
 
-// The container's links are followed on the way, as from /lib to /usr/lib, but not at the end.
-static void bind(const struct binding *binding) {
-    struct stat wanted, present;
-    char *path = strdupa(binding->path);
-    require(fstat(binding->tree, &wanted) == 0, path);
-    for (char *slash = path; (slash = strchr(slash + 1, '/')); *slash = '/') {
-        *slash = 0;
-        if (stat(path, &present) != 0 || !S_ISDIR(present.st_mode))
-            make_entry(path, true);
+static void note_entry(const char *root) {
+    char *link = format(ENTERED "/%s", identify(root)), *partial = format(CONTAINERS "/entering-%d", getpid());
+    make_parents(link);
+    unlink(partial);
+    require(symlink(root, partial) == 0 && rename(partial, link) == 0, link);
+}
+
+_Noreturn void run_in_container(char **arguments) {
+    choose_users_variables();
+    for (; arguments[0] && arguments[1] && strcmp(arguments[0], "--env") == 0 && strchr(arguments[1], '='); arguments += 2)
+        choose_variable(arguments[1]);
+    char *source = arguments[0] && arguments[1] ? realpath(arguments[0], NULL) : NULL;
+    if (!source) {
+        fputs("usage: in-container [--env NAME=VALUE]… FILE|FOLDER COMMAND…\n", stderr);
+        _exit(MISUSED);
     }
-    if (lstat(path, &present) != 0 || (present.st_mode & S_IFMT) != (wanted.st_mode & S_IFMT))
-        make_entry(path, S_ISDIR(wanted.st_mode));
-    attach_tree(binding->tree, path);
-}
-
-_Noreturn void enter_container(const char *container, char **arguments) {
-    char *start = getcwd(NULL, 0);
+    char *start = getcwd(NULL, 0), *root = source;
+    FILE *variables = NULL;
     require(start, "the current folder");
-    require(unshare(CLONE_NEWNS) == 0 && mount(NULL, "/", NULL, MS_REC | MS_PRIVATE, NULL) == 0, "the mounts");
-    find_bindings(start);
-    make_parents(NEW_ROOT "/");
-    require((mirrors = open(NEW_ROOT, O_DIRECTORY | O_CLOEXEC)) >= 0, NEW_ROOT);
-    mirror(container, NEW_ROOT);
-    require(chroot(NEW_ROOT) == 0, container);
-    for (const struct binding *binding = bindings; binding < bindings + binding_count; binding++)
-        if (!is_covered(binding))
-            bind(binding);
-    char *in_home;
-    if (getenv("HOME") && asprintf(&in_home, "%s/", getenv("HOME")) > 0)
-        make_parents(in_home);
-    require(chdir(start) == 0, start);
-    execute(arguments);
+    if (access(format("%s/.", source), F_OK) != 0 || access(format("%s/oci-layout", source), F_OK) == 0)
+        root = open_packed(source, &variables);
+    else if (access(source, W_OK) != 0)
+        root = open_read_only(source);
+    note_entry(root);
+    enter_root(root, source, start);
+    take_images_variables(root, variables);
+    if (getenv("HOME"))
+        make_parents(format("%s/", getenv("HOME")));
+    execute(arguments + 1);
 }

@@ -1,9 +1,13 @@
 // Programs that are not for this CPU, and the system call that the scripts for them have no command for.
 //
-// The kernel hands such a program to /usr/lib/spanvm/foreign, which has it emulated or says why it cannot run.
+// The kernel hands such a program to the runner, under the name `foreign`, which has it emulated or says why it cannot run.
 
+#include <byteswap.h>
+#include <elf.h>
+#include <err.h>
 #include <fcntl.h>
 #include <stdio.h>
+#include <string.h>
 #include <sys/file.h>
 #include <sys/mount.h>
 #include <unistd.h>
@@ -11,23 +15,59 @@
 #include "runner.h"
 
 #define FORMATS "/proc/sys/fs/binfmt_misc"
-#define HANDLER "/usr/lib/spanvm/foreign:P"
+// F opens it at once, so that it serves in any root.
+#define HANDLER "/usr/lib/spanvm/foreign:PF"
 // What lies between the magic number of an ELF file and the byte that names its CPU.
 #define ANYTHING "\\x00\\x00\\x00\\x00\\x00\\x00\\x00\\x00\\x00\\x00\\x00\\x00\\x00\\x00"
 
-enum { RISCV = 243 };
+enum { RISCV = 243, CANNOT_RUN = 126 };
 
 // A format cannot say "any CPU but this", so there is one for each bit in which a CPU's number can differ.
 // A kernel without binfmt_misc just goes without.
 void hand_over_foreign_programs(void) {
     if (mount("binfmt_misc", FORMATS, "binfmt_misc", 0, NULL) != 0)
         return;
+    // So the /proc/cpuinfo that comes with the emulator shows in containers that have been entered already.
+    mount(NULL, "/proc", NULL, MS_SHARED, NULL);
     int formats = open(FORMATS "/register", O_WRONLY | O_CLOEXEC);
     for (int bit = 1; bit < 256; bit *= 2)
         dprintf(formats, ":elf-%d:M::\\x7fELF" ANYTHING "\\x%02x:\\xff\\xff\\xff\\xff" ANYTHING "\\x%02x:" HANDLER, bit,
                 ~RISCV & bit, bit);
     dprintf(formats, ":mach-o:M::\\xcf\\xfa\\xed\\xfe::" HANDLER);
     close(formats);
+}
+
+static const char *name_target(const Elf64_Ehdr *header) {
+    if (memcmp(header->e_ident, ELFMAG, SELFMAG) != 0)
+        return "macOS";
+    switch (header->e_ident[EI_DATA] == ELFDATA2MSB ? bswap_16(header->e_machine) : header->e_machine) {
+    case EM_386:
+    case EM_X86_64:
+        return "32-bit x86";
+    case EM_ARM:
+        return "32-bit Arm";
+    case EM_AARCH64:
+        return "AArch64";
+    case EM_PPC64:
+        return "POWER";
+    default:
+        return "another CPU";
+    }
+}
+
+// Once the emulator is there, the kernel hands it every x86-64 program, this one included.
+_Noreturn void run_foreign(const char *path, char **arguments) {
+    Elf64_Ehdr header = {0};
+    int program = open(path, O_RDONLY | O_CLOEXEC);
+    if (program < 0 || read(program, &header, sizeof header) < 0)
+        err(CANNOT_RUN, "%s", path);
+    struct tool unpack = {.arguments = (char *[]){"/usr/lib/spanvm/emulate-x86-64", NULL}, .needs_guests_root = true, .output = -1};
+    if (header.e_ident[EI_CLASS] != ELFCLASS64 || header.e_machine != EM_X86_64)
+        fprintf(stderr, "%s: this program is built for %s, and the guest runs Linux programs for riscv64 and x86-64\n", path,
+                name_target(&header));
+    else if (await_tool(&unpack) && execv(path, arguments) != 0)
+        warn("%s", path);
+    _exit(CANNOT_RUN);
 }
 
 // The lock lasts until the caller closes the file too.

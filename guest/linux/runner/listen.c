@@ -6,6 +6,7 @@
 #include <arpa/inet.h>
 #include <netinet/tcp.h>
 #include <pthread.h>
+#include <sched.h>
 #include <stdlib.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -27,6 +28,7 @@ void enter_stage(enum stage next) {
 
 // Takes the record's data.
 void set_variable(struct record *record) {
+    note_users_variable(record->data);
     pthread_mutex_lock(&lock);
     int outcome = putenv(record->data);
     pthread_mutex_unlock(&lock);
@@ -62,6 +64,8 @@ void *listen_for_visits(void *unused) {
     int listener = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
     if (bind(listener, &address, sizeof address) != 0 || listen(listener, SOMAXCONN) != 0)
         return unused;
+    // A visit inherits this, and so does not wait its turn behind the job's threads at each of its many steps. Its command does.
+    sched_setscheduler(0, SCHED_RR, &(struct sched_param){1});
     for (;;) {
         int socket = accept4(listener, &address, &(socklen_t){sizeof address}, SOCK_CLOEXEC);
         if (socket < 0) {

@@ -70,14 +70,20 @@ static void handle_power_button(int signal) {
     errno = saved;
 }
 
+static bool is_named(char **arguments, const char *name) {
+    return arguments[0] && strcmp(basename(arguments[0]), name) == 0;
+}
+
 // The disks come first: if the results never arrive, the root disk is where the user finds them.
-static void hand_over(bool wants_results, int status) {
+static void hand_over(const struct request *request, int status) {
+    bool wants_results = request->wants_results;
+    bool (*send)(void) = is_named(request->arguments, "in-container") ? send_containers_results : send_results;
     bool has_unsent_results = !wants_results && has_results();
     sync_data_disks();
     if (has_unsent_results || status != 0 || was_command_stopped())
         sync();
     enter_stage(ENDED);
-    if (wants_results && !send_results() && status == 0 && has_changed_files()) {
+    if (wants_results && !send() && status == 0 && has_changed_files()) {
         has_unsent_results = true;
         sync();
     }
@@ -113,7 +119,7 @@ static void run_job(void) {
     pthread_t obeying = start_thread(obey_host, NULL);
     int status = finish_command(&request, request.wants_results || has_data_disks);
 
-    hand_over(request.wants_results, status);
+    hand_over(&request, status);
     finish_output();
     send_record((struct header){.kind = EXIT, .mode = status}, "", "");
     pthread_join(obeying, NULL);
@@ -135,7 +141,11 @@ static void serve_beside_shell(void) {
 }
 
 int main(int count, char **arguments) {
-    if (count == 3 && strcmp(arguments[1], "visit") == 0)
+    if (is_named(arguments, "in-container"))
+        run_in_container(arguments + 1);
+    else if (count > 2 && is_named(arguments, "foreign"))
+        run_foreign(arguments[1], arguments + 2);
+    else if (count == 3 && strcmp(arguments[1], "visit") == 0)
         serve_visit(atoi(arguments[2]));
     else if (count == 2 && strcmp(arguments[1], "listen") == 0)
         serve_beside_shell();
@@ -147,8 +157,8 @@ int main(int count, char **arguments) {
         return lock_standard_input();
     else if (count == 3 && strcmp(arguments[1], "whiteouts") == 0)
         return convert_whiteouts(arguments[2]);
-    else if (count > 3 && strcmp(arguments[1], "enter") == 0)
-        enter_container(arguments[2], arguments + 3);
+    else if (count == 2 && strcmp(arguments[1], "variables") == 0)
+        return report_variables();
     else if (getpid() == 1)
         run_job();
     return 1;

@@ -1,11 +1,12 @@
 // Files on their way out: /job/out, or what `spanvm cp` asks for.
 //
 // A link stays a link if it leads to something else that is sent. Any other gives way to a copy of what it leads to, since
-// the guest's files are not on the host. One that can do neither is reported.
+// the guest's files are not on the host. One that can do neither is reported, and so is one that a container would follow elsewhere.
 
 #include <dirent.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <fnmatch.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -100,7 +101,7 @@ static void send_link(const struct folder *parent, const char *path, const char 
         fail("read", path);
     struct stat file;
     char *end = realpath(path, NULL);
-    bool has_end = end && stat(end, &file) == 0 && (S_ISREG(file.st_mode) || S_ISDIR(file.st_mode));
+    bool has_end = end && stat(end, &file) == 0 && (S_ISREG(file.st_mode) || S_ISDIR(file.st_mode)) && !has_second_meaning(path);
     // A copy of a folder that holds the link would never end.
     bool is_endless = false;
     const struct folder *top = parent;
@@ -154,12 +155,24 @@ static void send_entry(const struct folder *parent, const char *path, const char
     }
 }
 
+// Every container has the guest's /job, so only a link can give a path there a second meaning.
+static bool is_in_doubt(const char *path) {
+    char *whole = join(*path == '/' ? "" : "/job", path);
+    bool has_two = path_below("/job", whole) && has_second_meaning(whole);
+    free(whole);
+    return has_two;
+}
+
 // Sends a file, or the contents of a folder.
 void send_tree(const char *path) {
     struct stat top;
     char *end = realpath(path, NULL);
     if (!end || stat(end, &top) != 0)
         fail("read", path);
+    if (is_in_doubt(path)) {
+        errno = ENOTUNIQ;
+        fail("tell whether the guest's file or a container's is meant by", path);
+    }
     if (S_ISDIR(top.st_mode)) {
         send_children(&(struct folder){.path = end, .name = ""});
     } else if (S_ISREG(top.st_mode)) {
@@ -181,7 +194,7 @@ void make_results_folder(void) {
 // A command may have removed /job/out, or put a link or a single file in its place. Says whether any bytes that the job wrote were sent.
 bool send_results(void) {
     char target[MAX_NAME_BYTES + 1] = "";
-    if (access(RESULTS, F_OK) == 0 || errno != ENOENT)
+    if (!is_in_doubt(RESULTS) && (access(RESULTS, F_OK) == 0 || errno != ENOENT))
         send_tree(RESULTS);
     else if (readlink(RESULTS, target, MAX_NAME_BYTES) > 0)
         send_left_out(basename(RESULTS), target);
@@ -209,15 +222,31 @@ void begin_noting_changes(void) {
         usleep(1000);
 }
 
-// Only files on `device` count, and none among the results. One that cannot be looked at may have changed.
+// The results, and the folders in which spanvm unpacks what a job needs.
+static bool holds_no_other_work(const char *path) {
+    return strcmp(path, RESULTS) == 0 || strcmp(path, EMULATOR) == 0 || strcmp(path, CONTAINERS "/readers") == 0 ||
+           fnmatch(CONTAINERS "/*/image", path, FNM_PATHNAME) == 0;
+}
+
+// The emulator's files are linked into their places.
+static bool is_emulators(const char *path, uint64_t inode) {
+    struct stat unpacked;
+    char *twin = join(EMULATOR "/whole", path + 1);
+    bool is_same = lstat(twin, &unpacked) == 0 && unpacked.st_ino == inode;
+    free(twin);
+    return is_same;
+}
+
+// Only the job's files on `device` count, and none among the results. One that cannot be looked at may have changed.
 static bool has_changed(const char *path, dev_t device) {
     struct statx file;
     if (statx(AT_FDCWD, path, AT_SYMLINK_NOFOLLOW | AT_STATX_DONT_SYNC, STATX_TYPE | STATX_CTIME, &file) != 0)
         return true;
-    if (makedev(file.stx_dev_major, file.stx_dev_minor) != device || strcmp(path, RESULTS) == 0)
+    if (makedev(file.stx_dev_major, file.stx_dev_minor) != device || holds_no_other_work(path))
         return false;
     if (!S_ISDIR(file.stx_mode))
-        return S_ISREG(file.stx_mode) && is_earlier(staged_at, (struct timespec){file.stx_ctime.tv_sec, file.stx_ctime.tv_nsec});
+        return S_ISREG(file.stx_mode) && is_earlier(staged_at, (struct timespec){file.stx_ctime.tv_sec, file.stx_ctime.tv_nsec}) &&
+               !is_emulators(path, file.stx_ino);
     struct dirent **children = NULL;
     int count = scandir(path, &children, is_child, alphasort);  // So /job comes before /usr.
     bool is_changed = count < 0;

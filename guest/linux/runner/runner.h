@@ -6,6 +6,7 @@
 
 #include <dirent.h>
 #include <stdbool.h>
+#include <stdio.h>
 #include <sys/types.h>
 #include <time.h>
 
@@ -15,6 +16,9 @@
 #define RESULTS "/job/out"
 // The paths of the inputs that lie outside /job, each ended by a zero.
 #define INPUT_LIST "/run/spanvm-inputs"
+// Where open-container and emulate-x86-64 unpack.
+#define CONTAINERS "/run/containers"
+#define EMULATOR "/run/x86-64"
 
 // How far the job has got. A guest with a shell on its console has no job.
 enum stage { NO_JOB, STAGING, RUNNING, ENDED };
@@ -35,6 +39,13 @@ enum { NAMES_BYTES = 320 };
 // What forwarded connections have queued: all bytes, those of sockets that a process still holds, and ends of streams.
 struct unsent {
     uint64_t bytes, open_bytes, ends;
+};
+
+// A program that is run as a child. `output`, unless it is negative, becomes its descriptor `output_as`.
+struct tool {
+    char **arguments, **variables;
+    bool needs_guests_root;
+    int output, output_as;
 };
 
 static inline bool is_earlier(struct timespec time, struct timespec other) {
@@ -110,13 +121,27 @@ void finish_output(void);
 
 // foreign.c
 void hand_over_foreign_programs(void);
+_Noreturn void run_foreign(const char *path, char **arguments);
 int lock_standard_input(void);
 
 // container.c
-_Noreturn void enter_container(const char *container, char **arguments);
+_Noreturn void run_in_container(char **arguments);
+
+// container_variables.c
+void note_users_variable(const char *variable);
+int report_variables(void);
+
+// container_links.c
+bool has_second_meaning(const char *path);
+bool send_containers_results(void);
 
 // whiteouts.c
 int convert_whiteouts(const char *layer);
+
+// tools.c
+FILE *open_memory(void);
+bool await_tool(const struct tool *tool);
+bool run_tool(char **arguments, int output);
 
 // listen.c
 void *listen_for_visits(void *unused);

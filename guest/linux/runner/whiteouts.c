@@ -1,5 +1,5 @@
 // An image's layer marks what it removes by the names of empty files (OCI image specification, layer.md).
-// This gives an unpacked layer the marks that overlayfs knows.
+// This gives an unpacked layer the marks that overlayfs knows. The open-container in an image of format 2 calls it.
 
 #include <err.h>
 #include <ftw.h>

@@ -15,7 +15,7 @@ const TAIL_BYTES: u64 = 256 << 10;
 /// How Linux begins a line before its clock has started.
 const EARLY: &[u8] = b"[    0.000000] ";
 
-/// What guest/linux/overlay/usr/lib/spanvm/emulate-x86-64 logs.
+/// What guest/linux/initramfs/emulate-x86-64 logs.
 const EMULATING: &str = "x86-64 programs are emulated from now on";
 
 /// Finds what a job's exit status would hide: a process that was killed for memory, or one that is emulated.

@@ -1,5 +1,6 @@
 //! `run --container`, with each form that a container comes in.
 
+use std::collections::BTreeSet;
 use std::process::Command;
 
 use spanvm_acceptance::Sandbox;
@@ -20,7 +21,7 @@ const START: &str = r#"mkdir -p box/{bin,etc,root,opt/old} oci/blobs/sha256
 const APPTAINER: &str = r#"mkdir -p box/.singularity.d/env; echo 'export OWN="a \$b" CHOSEN=own' >box/.singularity.d/env/90-environment.sh"#;
 const LOOK: &str = r#"echo "$OWN, $CHOSEN"; : >~/new >/tmp/new; echo ~/* /tmp/* /etc/* /opt/*"#;
 const VARIABLES: &str = "a $b, the user's; $x\n";
-const FILES: &str = "/root/new /root/own /tmp/new /etc/gone /etc/kept /opt/old\n";
+const FILES: &str = "/root/new /root/own /tmp/new /etc/gone /etc/hosts /etc/kept /opt/old\n";
 
 fn prepare(more: &str) -> Sandbox {
     let sandbox = Sandbox::new();
@@ -71,7 +72,7 @@ fn saved_image_has_its_variables_and_lacks_what_its_layers_removed() {
         save arm64 base; save amd64 base top; tar -cf oci.tar -C oci .
         echo '[{"Config": "config", "Layers": ["base", "top"]}]' >manifest.json; tar -czf docker.tgz manifest.json config base top"#,
     );
-    let expected = format!("{VARIABLES}/root/new /root/own /tmp/new /etc/kept /opt/new\n");
+    let expected = format!("{VARIABLES}/root/new /root/own /tmp/new /etc/hosts /etc/kept /opt/new\n");
     for name in ["oci", "oci.tar", "docker.tgz"] {
         assert_eq!(succeed(&sandbox, &mut run_in(&sandbox, name, LOOK)).stdout, expected, "{name}");
     }
@@ -99,10 +100,72 @@ fn result_at_the_containers_top_is_kept_with_the_disk() {
     let sandbox = prepare("");
     let job = "echo whole >/contigs";
     let shared = script(&sandbox, "--share box --out result", &format!("in-container box sh -c '{job}'"));
-    for mut command in [run_in(&sandbox, "box --out result", job), shared] {
+    for (mut command, root) in [(run_in(&sandbox, "box --out result", job), "/container"), (shared, "/run/containers")] {
         let finished = succeed(&sandbox, &mut command);
         assert!(finished.stderr.contains("disk is kept"), "{finished}");
-        succeed(&sandbox, sandbox.spanvm("cp").args(["/run/container", "rescued"]));
-        assert_eq!(on_host(&sandbox, "cat rescued/*/contigs; rm -r rescued"), "whole\n");
+        succeed(&sandbox, sandbox.spanvm("cp").args([root, "rescued"]));
+        assert_eq!(on_host(&sandbox, "find rescued -name contigs | xargs cat; rm -r rescued"), "whole\n");
+    }
+}
+
+#[test]
+fn layers_give_the_files_that_umoci_gives_however_they_are_saved() {
+    let sandbox = prepare(
+        r#"cp -L --parents /usr/bin/find $(ldd /usr/bin/find | grep -o '[[:space:]]/[^ ]*') box
+        mkdir -p box/opt/real next/opt/{new,way}; ln -s /opt/real box/opt/way; echo lower | tee box/opt/first box/opt/old/file >next/opt/first
+        ln next/opt/{first,second}; ln -s real next/opt/old; touch next/opt/{new/.wh.absent,way/tool}
+        tar -cf base -C box .; tar -cf top -C next opt/{first,second,old,new,way/tool}; tar --delete -f top opt/first
+        umoci init --layout made; umoci new --image made; for layer in base top; do umoci raw add-layer --image made $layer; done
+        umoci raw unpack --rootless --image made expected
+        xz base; echo '{"architecture": "amd64"}' >config; echo '[{"Config": "config", "Layers": ["base.xz", "top"]}]' >manifest.json
+        tar -cf docker.tar manifest.json config base.xz top"#,
+    );
+    let list = "find opt ! -type d -printf '%p %y %n %s %l\\n'";
+    let sorted = |text: &str| text.lines().map(String::from).collect::<BTreeSet<_>>();
+    let expected = sorted(&on_host(&sandbox, &format!("cd expected; {list}")));
+    assert!(expected.contains("opt/second f 2 6 ") && expected.contains("opt/real/tool f 1 0 "));
+    for name in ["made", "docker.tar"] {
+        let finished = succeed(&sandbox, &mut run_in(&sandbox, name, &format!("cd /; {list}")));
+        assert_eq!(sorted(&finished.stdout), expected, "{name}");
+    }
+}
+
+#[test]
+fn export_that_ends_between_two_files_and_index_that_names_itself_are_refused() {
+    let sandbox = prepare(
+        r#"tar -b1 -cf cut.tar -C box .; truncate -s -1024 cut.tar; digest=$(printf %064d 0); touch oci/oci-layout
+        echo '{"manifests": [{"digest": "sha256:'$digest'"}]}' | tee oci/index.json >oci/blobs/sha256/$digest"#,
+    );
+    for name in ["cut.tar", "oci"] {
+        assert!(exits(&sandbox, &mut run_in(&sandbox, name, ":"), 125).stderr.contains("cut short"));
+    }
+}
+
+#[test]
+fn link_that_a_container_would_follow_elsewhere_is_no_success() {
+    let sandbox = prepare("echo own >box/etc/passwd");
+    let link = |target| format!("echo whole >/tmp/a; in-container box sh -c :; ln -s {target} out/link");
+    succeed(&sandbox, &mut script(&sandbox, "--in box --out plain", &link("/tmp/a")));
+    assert_eq!(on_host(&sandbox, "cat plain/link"), "whole\n");
+    exits(&sandbox, &mut script(&sandbox, "--in box --out result", &link("/etc/passwd")), 125);
+    exits(&sandbox, sandbox.spanvm("cp").args(["out", "result"]), 125);
+    assert!(!sandbox.path("result/link").exists());
+}
+
+#[test]
+fn variables_reach_a_program_in_a_container_as_the_caller_has_them() {
+    let sandbox = prepare(&format!("{APPTAINER}; cp /usr/bin/printenv box/bin"));
+    succeed(&sandbox, &mut script(&sandbox, "--detach --share box --env CHOSEN=job --env odd.name=1", "sleep 999"));
+    let mut exec = sandbox.spanvm("exec");
+    exec.args("--env OWN=visit --env IFS=x -- in-container box printenv OWN CHOSEN odd.name IFS".split(' '));
+    assert_eq!(succeed(&sandbox, &mut exec).stdout, "visit\njob\n1\nx\n");
+}
+
+#[test]
+fn opening_a_container_is_no_work_that_keeps_the_disk() {
+    let sandbox = prepare("tar -cf box.tar -C box .; touch a");
+    for name in ["box", "box.tar"] {
+        let finished = succeed(&sandbox, &mut run_in(&sandbox, &format!("{name} --in a:/a --out result"), ":"));
+        assert!(!finished.stderr.contains("disk is kept"), "{finished}");
     }
 }

@@ -1,0 +1,21 @@
+// What the files behind `in-container` offer each other. It soon becomes its command, and so frees nothing.
+#pragma once
+
+#include "runner.h"
+
+// Has a link to the root of each container that a command has entered.
+#define ENTERED CONTAINERS "/entered"
+
+// container.c
+void require(bool is_done, const char *subject);
+_Noreturn void refuse(const char *reason);
+__attribute__((format(printf, 1, 2))) char *format(const char *pattern, ...);
+int lock_folder(const char *path);
+
+// container_mounts.c
+void enter_root(const char *root, const char *source, const char *start);
+
+// container_variables.c
+void choose_users_variables(void);
+void choose_variable(char *variable);
+void take_images_variables(const char *root, FILE *own);

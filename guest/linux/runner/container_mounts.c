@@ -1,0 +1,106 @@
+// What a command in a container sees of the guest: /job, /tmp, /etc/hosts, its current folder, the inputs and every mount.
+//
+// Each is mounted over the container at its own path, in a mount namespace that ends with the command.
+
+#include <errno.h>
+#include <fcntl.h>
+#include <mntent.h>
+#include <sched.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "container.h"
+
+// A path in the container, and a copy of the guest's mounts that go there.
+struct binding {
+    char *path;
+    int tree;
+};
+
+static struct binding *bindings;
+static size_t binding_count;
+
+// The job may have removed an input, or hidden one mount under another.
+static void add_binding_at(const char *path, const char *origin) {
+    if (strcmp(path, "/") == 0)
+        return;
+    int tree = open_tree(AT_FDCWD, origin, OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_RECURSIVE);
+    if (tree < 0 && errno == ENOENT)
+        return;
+    require(tree >= 0 && (bindings = reallocarray(bindings, binding_count + 1, sizeof *bindings)), path);
+    bindings[binding_count++] = (struct binding){format("%s", path), tree};
+}
+
+static void add_binding(const char *path) {
+    add_binding_at(path, path);
+}
+
+static void find_bindings(const char *root, const char *source, const char *start) {
+    add_binding("/job");
+    add_binding("/tmp");
+    add_binding("/etc/hosts");
+    add_binding(start);
+    FILE *mounts = setmntent("/proc/self/mounts", "re");
+    for (struct mntent *mount; mounts && (mount = getmntent(mounts));) {
+        if (!path_below(CONTAINERS, mount->mnt_dir))
+            add_binding(mount->mnt_dir);
+        // An overlay lacks what is mounted inside its folder.
+        const char *inside = path_below(source, mount->mnt_dir);
+        if (inside && strcmp(root, source) != 0)
+            add_binding_at(format("/%s", inside), mount->mnt_dir);
+    }
+    require(mounts && !ferror(mounts), "/proc/self/mounts");
+    char *path = NULL;
+    FILE *inputs = fopen(INPUT_LIST, "re");
+    for (size_t capacity = 0; inputs && getdelim(&path, &capacity, 0, inputs) > 0;)
+        add_binding(path);
+    require(inputs ? !ferror(inputs) : errno == ENOENT, INPUT_LIST);
+}
+
+// Whether another binding brings this one along.
+static bool is_covered(const struct binding *binding) {
+    for (const struct binding *other = bindings; other < bindings + binding_count; other++)
+        if (path_below(other->path, binding->path) && (other < binding || strcmp(other->path, binding->path) != 0))
+            return true;
+    return false;
+}
+
+// What the container has by that name is moved aside. A file's mount point is a socket, which cannot pass for an empty file.
+static void make_mount_point(const char *path, bool is_folder) {
+    for (char *aside = format("%s~", path); renameat2(AT_FDCWD, path, AT_FDCWD, aside, RENAME_NOREPLACE) != 0 && errno == EEXIST;)
+        aside = format("%s~", aside);
+    require((is_folder ? mkdir(path, 0755) : mknod(path, S_IFSOCK, 0)) == 0, path);
+}
+
+// The container's links are followed on the way, as from /lib to /usr/lib, but not at the end.
+static void attach(const struct binding *binding) {
+    struct stat wanted, present;
+    char *path = strdupa(binding->path);
+    require(fstat(binding->tree, &wanted) == 0, path);
+    for (char *slash = path; (slash = strchr(slash + 1, '/')); *slash = '/') {
+        *slash = 0;
+        if (stat(path, &present) != 0 || !S_ISDIR(present.st_mode))
+            make_mount_point(path, true);
+    }
+    if (lstat(path, &present) != 0 || S_ISDIR(present.st_mode) != S_ISDIR(wanted.st_mode))
+        make_mount_point(path, S_ISDIR(wanted.st_mode));
+    require(move_mount(binding->tree, "", AT_FDCWD, path, MOVE_MOUNT_F_EMPTY_PATH) == 0, path);
+}
+
+// `root` was made from `source`, or is the same. The process goes on in the guest's folder `start`.
+void enter_root(const char *root, const char *source, const char *start) {
+    require(unshare(CLONE_NEWNS) == 0 && mount(NULL, "/", NULL, MS_REC | MS_SLAVE, NULL) == 0, "the mounts");
+    find_bindings(root, source, start);
+    int lock = lock_folder(ENTERED);
+    mode_t mask = umask(0);
+    require(mount(root, root, NULL, MS_BIND | MS_REC, NULL) == 0 && chroot(root) == 0, source);
+    for (const struct binding *binding = bindings; binding < bindings + binding_count; binding++)
+        if (!is_covered(binding))
+            attach(binding);
+    umask(mask);
+    close(lock);
+    require(chdir(start) == 0, start);
+}

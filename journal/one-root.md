@@ -1,0 +1,32 @@
+# One root for a container, and no shell before a job's program
+
+**The problem.** Sixteen reproducers had three causes. Each command in a container got a root of its own, made of mounts. Shell scripts stood between a job and its program. And layers were stacked by our own rules, unchecked.
+
+## The root
+
+| Option | |
+|---|---|
+| A new folder on the disk for each command | It kept the files, and was in d2fd8cd6. A second command still lacked them. |
+| An overlay for every form | Overlayfs does not notice changes under it. A job that edits its own unpacked container between two commands would read old files, with status 0. Not built. |
+| A folder that can be written is its own root, and the rest get an overlay | Chosen. Writes in such a folder already landed there. |
+
+Mount points are now made in that root. One for a file is a socket, so that neither `cp` nor the search for a job's work takes it for an empty file. What the container has by that name is renamed, not removed.
+
+## Variables
+
+`in-container` and the handler of foreign programs are in the runner. Only Apptainer's scripts need a shell. It runs as a child, and reports its variables before and after them.
+Taking only the difference keeps what a shell drops or resets at its start, such as `IFS` and names with a dot.
+
+## Layers
+
+[containers-and-images](containers-and-images.md) rejected umoci because it reads no Docker archive. But a layout that links to an archive's layers is four lines, so umoci now applies the layers of every saved image.
+That also mends a hard link into a lower layer, a folder that becomes a link, and a path through a lower layer's link.
+
+TIMES
+
+`open-container` stays in the image, beside the programs that it needs. The runner keeps `whiteouts.c`, since stored images of format 2 call it.
+
+## Not done
+
+The emulated CPU is still a variable that `env -i` drops, and an unlimited stack is still small. A launcher before QEMU could set both. It could get QEMU's file in any root through a second
+binfmt_misc entry with the flag `O`, but every x86-64 process would then have the launcher's name in `ps`. A QEMU that is built from source would mend these and [the limits](bugs/x86-limits-ignored.md) together.
