@@ -138,7 +138,9 @@ impl Placer {
     /// vCPUs are now.
     pub fn decide(&self, ended_with_move: bool) -> Tally {
         let tallies = &mut *self.tallies.lock();
-        let Report { tally, activities } = std::mem::take(&mut tallies.staging);
+        let Report { tally, mut activities } = std::mem::take(&mut tallies.staging);
+        // A lender and a borrower both report on a vCPU, and their reports reach each node in any order.
+        activities.sort_unstable_by_key(|it| (it.vcpu, it.space, it.running, it.active, it.fighting));
         let [offer, devices_offer] =
             [tally.offer, tally.devices_offer].map(|offer| self.acceptable(offer, tally.is_repairing));
         let was_spread = tallies.next.or(tallies.lender).is_none();
