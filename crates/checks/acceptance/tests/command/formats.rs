@@ -1,7 +1,11 @@
-//! What format version 1 stored still opens whole. tests/formats/README.md describes the fixture.
+//! What each format version stored still opens whole. tests/formats/README.md describes the fixtures.
 
-use std::fs;
+use std::env;
+use std::fs::{self, DirBuilder, File};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::PathBuf;
 use std::process::Command;
+use std::time::UNIX_EPOCH;
 
 use spanvm_acceptance::{Sandbox, repository};
 
@@ -11,14 +15,45 @@ use crate::{LIMIT, assert_progress_is_whole, protected_on, read, refused, spanvm
 /// The fixture's guests write so many blocks of their disks.
 const BLOCKS: usize = 4;
 
-/// Unpacks the fixture as if it had been made in the sandbox, with one of its runs as `state`.
-fn unpack(run: &str) -> Sandbox {
+/// Unpacks a fixture as if it had been made in the sandbox, with one of its runs as `state`, and checks it.
+fn open(version: u32, run: &str, check: impl Fn(&Sandbox)) {
     let sandbox = Sandbox::new();
     let script = r#"tar --no-same-owner -xzf "$0"; mv "$1" state; old=$(cat made-in)
         find . -name '*.json' -exec sed -Ei "s|$old/$1([/\"])|$PWD/state\1|; s|$old|$PWD|" {} +"#;
-    let fixture = repository().join("tests/formats/1.tar.gz");
+    let fixture = repository().join(format!("tests/formats/{version}.tar.gz"));
     succeed(&sandbox, Command::new("bash").args(["-ec", script]).arg(fixture).arg(run));
-    sandbox
+    let _alone = (version > 1).then(|| install_witnesses(&sandbox));
+    check(&sandbox);
+}
+
+fn open_each(run: &str, check: impl Fn(&Sandbox)) {
+    (1..=2).for_each(|version| open(version, run, &check));
+}
+
+/// Puts the run's witnesses where the client looks, as originals. All tests of the run share them, so this returns a lock.
+fn install_witnesses(sandbox: &Sandbox) -> File {
+    let run: serde_json::Value = serde_json::from_str(&read(sandbox, "state/run.json")).unwrap();
+    let name = format!("{:016x}", run["id"].as_u64().unwrap());
+    let user = fs::metadata(sandbox.path("state")).unwrap().uid();
+    let given = env::var_os("XDG_STATE_HOME").filter(|path| !path.is_empty()).map(PathBuf::from);
+    let home = given.or_else(|| Some(env::home_dir()?.join(".local/state")));
+    let public = PathBuf::from(format!("/var/tmp/spanvm-witness-{user}/{name}"));
+    DirBuilder::new().recursive(true).mode(0o700).create(&public).unwrap();
+    let lock = File::open(&public).unwrap();
+    lock.lock().unwrap();
+
+    home.iter().for_each(|home| _ = fs::remove_dir_all(home.join("spanvm-witness").join(&name)));
+    fs::copy(sandbox.path(&format!("home/spanvm-witness/{name}/steps")), public.join("steps")).unwrap();
+    let stored = read(sandbox, &format!("home/spanvm-witness/{name}/generation"));
+    let about = File::create(public.join("generation")).unwrap().metadata().unwrap();
+    let path = public.join("generation").canonicalize().unwrap();
+    let add = |sum: u64, byte: u8| sum.wrapping_mul(257).wrapping_add(byte.into());
+    let birth = match about.created() {
+        Ok(time) => time.duration_since(UNIX_EPOCH).unwrap().as_nanos() as u64,
+        Err(_) => path.to_str().unwrap().bytes().fold(0, add),
+    };
+    fs::write(path, format!("[[{},{birth}]{}", about.ino(), stored.split_once(']').unwrap().1)).unwrap();
+    lock
 }
 
 /// Resumes the guest, and suspends it again once it has printed five more lines, each of `words` and its number.
@@ -42,63 +77,76 @@ fn assert_disk_is_saved(sandbox: &Sandbox, disk: &str, console: &str) {
     }
 }
 
-fn resume_twice_and_stop(sandbox: &Sandbox) {
-    let mut console = read(sandbox, "suspended.out");
-    (0..2).for_each(|_| go_on(sandbox, "", 3, "flushed version=", &mut console));
+fn resume_twice_and_stop(sandbox: &Sandbox, run: &str, nodes: usize) {
+    let mut console = read(sandbox, &format!("{run}.out"));
+    (0..2).for_each(|_| go_on(sandbox, "", nodes, "flushed version=", &mut console));
     succeed(sandbox, sandbox.spanvm("stop").arg("--force"));
-    assert_disk_is_saved(sandbox, "suspended.img", &console);
+    assert_disk_is_saved(sandbox, &format!("{run}.img"), &console);
 }
 
 #[test]
 fn suspended_guest_goes_on_with_its_disk_and_its_output() {
-    resume_twice_and_stop(&unpack("suspended"));
+    open_each("suspended", |sandbox| resume_twice_and_stop(sandbox, "suspended", 3));
 }
 
 #[test]
 fn stored_parity_stands_in_for_a_folder_that_is_gone() {
-    let sandbox = unpack("suspended");
-    fs::remove_dir_all(sandbox.path("state/node0")).unwrap();
-    resume_twice_and_stop(&sandbox);
+    open_each("suspended", |sandbox| {
+        fs::remove_dir_all(sandbox.path("state/node0")).unwrap();
+        resume_twice_and_stop(sandbox, "suspended", 3);
+    });
 }
 
 #[test]
 fn cluster_goes_on_with_its_file_its_key_and_its_folders() {
-    let sandbox = unpack("clustered");
-    std::os::unix::fs::symlink("lab/keys", sandbox.path("keys")).unwrap();
-    let mut cluster = Cluster { nodes: Vec::new(), addresses: Vec::new() };
-    (0..3).for_each(|_| cluster.add(&sandbox, "127.0.0.1:0", "--config lab/cluster.toml"));
-    let flags = format!("--config lab/cluster.toml --cluster {}", cluster.addresses.join(","));
-    let mut console = read(&sandbox, "clustered.out");
-    go_on(&sandbox, &flags, 3, "progress ", &mut console);
-    assert_progress_is_whole(&console);
+    open_each("clustered", |sandbox| {
+        std::os::unix::fs::symlink("lab/keys", sandbox.path("keys")).unwrap();
+        let mut cluster = Cluster { nodes: Vec::new(), addresses: Vec::new() };
+        (0..3).for_each(|_| cluster.add(sandbox, "127.0.0.1:0", "--config lab/cluster.toml"));
+        let flags = format!("--config lab/cluster.toml --cluster {}", cluster.addresses.join(","));
+        let mut console = read(sandbox, "clustered.out");
+        go_on(sandbox, &flags, 3, "progress ", &mut console);
+        assert_progress_is_whole(&console);
+    });
 }
 
 #[test]
 fn disk_of_a_killed_guest_is_recovered() {
-    let sandbox = unpack("killed");
-    let console = read(&sandbox, "killed.out");
-    succeed(
-        &sandbox,
-        &mut spanvm("recover-disk --from state/node0 --from state/node1 --from state/node2 --to new"),
-    );
-    assert_disk_is_saved(&sandbox, "new", &console);
-    succeed(&sandbox, &mut sandbox.spanvm("recover-disk"));
-    assert_disk_is_saved(&sandbox, "killed.img", &console);
+    open_each("killed", |sandbox| {
+        let console = read(sandbox, "killed.out");
+        succeed(
+            sandbox,
+            &mut spanvm("recover-disk --from state/node0 --from state/node1 --from state/node2 --to new"),
+        );
+        assert_disk_is_saved(sandbox, "new", &console);
+        succeed(sandbox, &mut sandbox.spanvm("recover-disk"));
+        assert_disk_is_saved(sandbox, "killed.img", &console);
+    });
 }
 
 #[test]
 fn root_disk_with_no_journal_gives_its_files_but_is_not_called_whole() {
-    let sandbox = unpack("kept");
-    refused(&sandbox, sandbox.spanvm("cp").args(["out", "saved"]), "no journal");
-    assert_eq!(read(&sandbox, "saved/numbers"), String::from_iter((1..=3000).map(|n| format!("{n}\n"))));
-    succeed(&sandbox, &mut sandbox.spanvm("rm"));
+    open_each("kept", |sandbox| {
+        refused(sandbox, sandbox.spanvm("cp").args(["out", "saved"]), "no journal");
+        assert_eq!(read(sandbox, "saved/numbers"), String::from_iter((1..=3000).map(|n| format!("{n}\n"))));
+        succeed(sandbox, &mut sandbox.spanvm("rm"));
+    });
 }
 
 #[test]
 fn snapshot_of_a_later_build_is_refused() {
-    let sandbox = unpack("suspended");
-    let mut run: serde_json::Value = serde_json::from_str(&read(&sandbox, "state/run.json")).unwrap();
-    run["version"] = (spanvm_transport::VERSION + 1).into();
-    fs::write(sandbox.path("state/run.json"), run.to_string()).unwrap();
-    refused(&sandbox, &mut sandbox.spanvm("resume"), "another build");
+    open_each("suspended", |sandbox| {
+        let mut run: serde_json::Value = serde_json::from_str(&read(sandbox, "state/run.json")).unwrap();
+        run["version"] = (spanvm_transport::VERSION + 1).into();
+        fs::write(sandbox.path("state/run.json"), run.to_string()).unwrap();
+        refused(sandbox, &mut sandbox.spanvm("resume"), "another build");
+    });
+}
+
+#[test]
+fn guest_with_a_second_parity_goes_on_without_a_folder() {
+    open(2, "doubled", |sandbox| {
+        fs::remove_dir_all(sandbox.path("state/node1")).unwrap();
+        resume_twice_and_stop(sandbox, "doubled", 5);
+    });
 }
