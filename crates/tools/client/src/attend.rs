@@ -44,6 +44,7 @@ use crate::{Error, StateFolder, detach, ending, kernel_log, say, suspend, window
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
 /// How long the callers of forwarded ports have to take their last bytes, once the guest has ended.
 const CALLERS_PATIENCE: Duration = Duration::from_secs(60);
+const CUT_INPUT: &str = "the job's standard input may have been cut short, and no later client will know";
 
 /// How a client's part ends.
 enum Outcome {
@@ -333,6 +334,10 @@ impl Client {
                 let checks = self.check_local_nodes(run, &streams).and_then(|()| boot.check());
                 checks.err().map(Notice::Failed)
             };
+            if matches!(notice, Some(Notice::Signal(_) | Notice::Failed(Error::Suspended(_)))) {
+                // A full disk must not keep the signal from the job.
+                streams.doubt_end_of_input().unwrap_or_else(|error| say(error.with_advice(CUT_INPUT.into())));
+            }
             match (notice.or_else(lost), stopping.status_if_cut_short()) {
                 (None | Some(Notice::Finished(_)), None) if hands_over && streams.has_job_started() => {
                     return boot.check().map(|()| Outcome::HandedOver);
@@ -353,6 +358,7 @@ impl Client {
                 (Some(Notice::Stop(StopRequest { signal, .. })), _) => {
                     stopping.handle_order(signal, signal_status(signal))?
                 }
+                (Some(Notice::PipeClosed(consent)), _) => stopping.handle_closed_pipe(consent),
                 (Some(Notice::ReaderGone), _) => stopping.handle_reader_gone()?,
                 (Some(Notice::Escape(Escape::Stop)), _) => stopping.handle_order(SIGTERM, 0)?,
                 (Some(Notice::Escape(Escape::Detach)), _) => return Ok(Outcome::Detached(0)),

@@ -271,6 +271,10 @@ pub enum Error {
         "the job has been given {taken} bytes of its standard input, and this one is not sure to go on from there: {advice}pass --new-stdin to make all of this one the rest, or with </dev/null to end the input"
     )]
     OtherStdin { taken: u64, advice: String },
+    #[error(
+        "the job's standard input ended just before its client did, so it may have been cut short, and nothing can be added to it: pass --new-stdin </dev/null if it was whole, or else `spanvm stop --force` and run the job again"
+    )]
+    StdinMayBeCut,
     #[error(transparent)]
     Forward(#[from] spanvm_forward::ForwardError),
 }

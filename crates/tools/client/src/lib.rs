@@ -43,6 +43,7 @@ mod narrator;
 mod node_name;
 mod notice;
 pub mod outlet;
+mod pipe_end;
 mod plan;
 mod protected;
 mod protection;

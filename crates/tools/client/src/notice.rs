@@ -15,6 +15,8 @@ pub(crate) enum Notice {
     Escape(Escape),
     /// The job has ended, or the guest has halted, with this exit status.
     Finished(u8),
+    /// A [pipe has closed](crate::pipe_end). The main thread answers once no signal is ahead of that.
+    PipeClosed(Sender<()>),
     /// Whatever read the job's output has gone, and the rest of it is dropped.
     ReaderGone,
     Failed(Error),

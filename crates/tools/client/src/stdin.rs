@@ -2,6 +2,8 @@
 //!
 //! A job's unfinished input goes on only from the same pipe, or from the same unchanged file at its recorded offset. Anything else
 //! needs `--new-stdin`, unless the input has not begun. The source is recorded once, before any of it is read, so reading costs nothing more.
+//!
+//! A pipe whose writer [may have died with the last client](crate::pipe_end) needs that flag too, even if the job has had its end.
 
 use std::fs::{self, File};
 use std::io::{self, IsTerminal, Seek, SeekFrom};
@@ -9,11 +11,12 @@ use std::os::fd::AsFd;
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
-use rustix::event::{PollFd, PollFlags, poll};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{FsWord, fstatfs};
 use rustix::io::{ioctl_fionread, retry_on_intr};
 use rustix::pipe::{fcntl_getpipe_size, fcntl_setpipe_size};
 use serde::{Deserialize, Serialize};
+use spanvm_control::SHUTDOWN_SKEW;
 use spanvm_control::folder::{load_json, save_json_durably};
 use spanvm_job::{Job, JobError, if_present};
 
@@ -66,6 +69,7 @@ struct Record {
 /// A stdin that may be read, once [`Stdin::go_on`] has found the place.
 pub(crate) struct Stdin {
     path: PathBuf,
+    end_path: PathBuf,
     file: File,
     record: Record,
     is_same: bool,
@@ -76,14 +80,24 @@ pub(crate) struct Stdin {
 
 /// Fails if the job cannot go on with this stdin. It changes nothing.
 pub(crate) fn check(state: &StateFolder, job: &Job, other: OtherStdin) -> Result<(), Error> {
-    let Some(taken) = job.unfinished_stdin().filter(|_| other == OtherStdin::Refuse) else { return Ok(()) };
+    let may_be_cut = is_end_in_doubt(state)?;
+    let taken = match (job.unfinished_stdin(), other) {
+        (Some(taken), OtherStdin::Refuse) => taken,
+        (None, OtherStdin::Refuse) if may_be_cut => return Err(Error::StdinMayBeCut),
+        // The job would never get the rest.
+        (None, OtherStdin::Take) if may_be_cut && has_more().map_err(JobError::Stdin)? => {
+            return Err(Error::StdinMayBeCut);
+        }
+        _ => return Ok(()),
+    };
     let source = open().and_then(|file| Source::of(&file)).map_err(JobError::Stdin)?;
     let is_copy = copied::is_in_doubt(&record_path(state)).map_err(Error::file("read", &state.streams()))?;
     let advice = match load(state)? {
         // What a newer client has read from the pipe is lost with the newer folder.
         _ if is_copy && matches!(source, Source::Pipe { .. }) => String::new(),
-        Some(last) if last.source == Source::Empty || last.source.is_continued_by(source) => return Ok(()),
         Some(last) if taken == 0 && last.source.can_give_way_to(source) => return Ok(()),
+        _ if may_be_cut => String::new(),
+        Some(last) if last.source == Source::Empty || last.source.is_continued_by(source) => return Ok(()),
         // Format version 1 has no record of the source.
         None if taken == 0 => return Ok(()),
         Some(Record { source: Source::File { .. }, name, .. }) => {
@@ -95,6 +109,18 @@ pub(crate) fn check(state: &StateFolder, job: &Job, other: OtherStdin) -> Result
     Err(Error::OtherStdin { taken, advice })
 }
 
+/// Records that the writer of this client's stdin may have died, unless it is a terminal at which nothing was typed.
+pub(crate) fn doubt_end(state: &StateFolder) -> Result<(), Error> {
+    if load(state)?.is_some_and(|record| record.source == Source::Empty) {
+        return Ok(());
+    }
+    copied::put_in_doubt(&end_path(state)).map_err(Error::file("write in", &state.streams()))
+}
+
+pub(crate) fn is_end_in_doubt(state: &StateFolder) -> Result<bool, Error> {
+    copied::is_in_doubt(&end_path(state)).map_err(Error::file("read", &state.streams()))
+}
+
 impl Stdin {
     /// Records a stdin that has passed its [`check`]. A console has no job, and has had `typed` bytes. It takes any stdin.
     pub fn claim(
@@ -103,6 +129,10 @@ impl Stdin {
         typed: u64,
         other: OtherStdin,
     ) -> Result<Option<Self>, Error> {
+        let end_path = end_path(state);
+        if other == OtherStdin::Take {
+            copied::end_doubt(&end_path).map_err(Error::file("write in", &state.streams()))?;
+        }
         let Some(offset) = job.map_or(Some(typed), Job::unfinished_stdin) else { return Ok(None) };
         let mut file = open().map_err(JobError::Stdin)?;
         let (source, last) = (Source::of(&file).map_err(JobError::Stdin)?, load(state)?);
@@ -124,7 +154,7 @@ impl Stdin {
             }
         };
         let other = if job.is_some() { other } else { OtherStdin::Take };
-        let stdin = Self { path: record_path(state), file, record, is_same, is_on_trial, other };
+        let stdin = Self { path: record_path(state), end_path, file, record, is_same, is_on_trial, other };
         match (job, source) {
             _ if is_on_trial => {}
             _ if !is_same => stdin.save()?,
@@ -157,22 +187,17 @@ impl Stdin {
             self.save()?;
         }
         if self.is_on_trial {
-            if !self.wait_for_a_byte().map_err(JobError::Stdin)? {
+            if !wait_for_a_byte(&self.file, None).map_err(JobError::Stdin)? {
                 return Err(Error::OtherStdin { taken, advice: "give it the same pipe, or ".into() });
             }
             self.save()?;
+            copied::end_doubt(&self.end_path).map_err(Error::file("write", &self.path))?;
         }
-        if self.file.is_terminal() && self.wait_for_a_byte().map_err(JobError::Stdin)? {
+        if self.file.is_terminal() && wait_for_a_byte(&self.file, None).map_err(JobError::Stdin)? {
             self.record.source = Source::Other;
             self.save()?;
         }
         Ok(())
-    }
-
-    /// It is false if the source has ended or hung up instead.
-    fn wait_for_a_byte(&self) -> io::Result<bool> {
-        retry_on_intr(|| poll(&mut [PollFd::new(&self.file, PollFlags::IN)], None))?;
-        Ok(ioctl_fionread(&self.file).is_ok_and(|count| count > 0))
     }
 
     fn save(&self) -> Result<(), Error> {
@@ -211,6 +236,16 @@ impl Source {
     }
 }
 
+/// It is false if the source has ended or hung up instead.
+fn wait_for_a_byte(source: &File, patience: Option<&Timespec>) -> io::Result<bool> {
+    retry_on_intr(|| poll(&mut [PollFd::new(source, PollFlags::IN)], patience))?;
+    Ok(ioctl_fionread(source).is_ok_and(|count| count > 0))
+}
+
+fn has_more() -> io::Result<bool> {
+    wait_for_a_byte(&open()?, Some(&SHUTDOWN_SKEW.try_into().expect("it is a few seconds")))
+}
+
 fn open() -> io::Result<File> {
     io::stdin().as_fd().try_clone_to_owned().map(File::from)
 }
@@ -218,6 +253,11 @@ fn open() -> io::Result<File> {
 fn load(state: &StateFolder) -> Result<Option<Record>, Error> {
     let path = record_path(state);
     if_present(load_json(&path)).map_err(Error::file("read", &path))
+}
+
+/// The name under which the input's end is put in doubt.
+fn end_path(state: &StateFolder) -> PathBuf {
+    state.streams().join("stdin.end")
 }
 
 fn record_path(state: &StateFolder) -> PathBuf {

@@ -5,6 +5,7 @@
 //! there is nothing to save or nobody to tell, or if the guest is frozen. A SIGTERM is first [held back](crate::shutdown).
 
 use std::sync::Arc;
+use std::sync::mpsc::Sender;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -22,7 +23,7 @@ use crate::waiting::Stopwatch;
 use crate::{Error, StateFolder, Subject, say};
 
 /// `timeout` and job scripts deliver one signal twice: to the process, and to its group.
-const ECHO: Duration = Duration::from_millis(100);
+pub(crate) const ECHO: Duration = Duration::from_millis(100);
 /// A stop that is over sooner than this needs no explaining.
 const MOMENT: Duration = Duration::from_secs(3);
 /// A guest that has not run for three times the longest failover is frozen, and cannot be told anything.
@@ -41,9 +42,10 @@ pub(crate) struct Stopping<'a> {
     /// For how long this client has been awake, and has not heard that the guest runs.
     unheard: Stopwatch,
     has_explained: bool,
-    has_dropped_output: bool,
     is_forced: bool,
     held: Option<HeldSignal>,
+    /// The threads whose [pipes have closed](crate::pipe_end), and which wait behind that signal.
+    closed_pipes: Vec<Sender<()>>,
 }
 
 /// Tells the user's second signal from their first.
@@ -61,8 +63,7 @@ impl Insistence {
 
 impl<'a> Stopping<'a> {
     pub fn new(state: &'a StateFolder, run: &'a Run, streams: Arc<Streams>) -> Self {
-        let (status, insistence, power_button, has_explained, has_dropped_output, is_forced) =
-            Default::default();
+        let (status, insistence, power_button, has_explained, is_forced) = Default::default();
         Self {
             state,
             run,
@@ -72,9 +73,9 @@ impl<'a> Stopping<'a> {
             power_button,
             unheard: Stopwatch::start(),
             has_explained,
-            has_dropped_output,
             is_forced,
             held: None,
+            closed_pipes: Vec::new(),
         }
     }
 
@@ -102,8 +103,11 @@ impl<'a> Stopping<'a> {
         self.begin(signal, signal_status(signal))
     }
 
+    pub fn handle_closed_pipe(&mut self, consent: Sender<()>) {
+        self.closed_pipes.push(consent);
+    }
+
     pub fn handle_reader_gone(&mut self) -> Result<(), Error> {
-        self.has_dropped_output = true;
         self.begin(SIGPIPE, signal_status(SIGPIPE))
     }
 
@@ -112,10 +116,14 @@ impl<'a> Stopping<'a> {
         self.status.or(self.held.as_ref().map(|_| signal_status(SIGTERM)))
     }
 
-    /// Passes on a signal that has been held back for long enough.
+    /// Passes on a signal that has been held back for long enough, and then the closing of any pipe.
     pub fn release_signal(&mut self) -> Result<(), Error> {
         let due = self.held.take_if(|held| held.is_due());
-        due.map_or(Ok(()), |_| self.begin(SIGTERM, signal_status(SIGTERM)))
+        due.map_or(Ok(()), |_| self.begin(SIGTERM, signal_status(SIGTERM)))?;
+        if self.held.is_none() {
+            self.closed_pipes.drain(..).for_each(|consent| _ = consent.send(()));
+        }
+        Ok(())
     }
 
     /// The status to exit with, once there is no point in waiting for the guest.
@@ -154,7 +162,11 @@ impl<'a> Stopping<'a> {
     pub fn status(&self, own: u8) -> u8 {
         match self.status {
             Some(status) if !self.run.has_job => status,
-            _ if own == 0 && self.has_dropped_output => signal_status(SIGPIPE),
+            _ if own == 0 && self.streams.has_dropped_output() => signal_status(SIGPIPE),
+            // The signal would have ended the command, had it not been held.
+            _ if own == 0 && self.held.is_some() && self.streams.may_have_cut_input() => {
+                signal_status(SIGTERM)
+            }
             _ => own,
         }
     }

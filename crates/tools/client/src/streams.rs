@@ -17,24 +17,27 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use spanvm_board::StreamId;
-use spanvm_control::{InputProgress, Offsets};
+use spanvm_control::{InputProgress, Offsets, SHUTDOWN_SKEW};
 use spanvm_job::{Job, Phase, Setup, Stream, read_input};
 
 use crate::console::Console;
 use crate::doorbell::Doorbell;
 use crate::kernel_log::KernelWatch;
 use crate::notice::{Notice, Notifier};
-use crate::outlet::{Kind, Outlet};
-use crate::stdin::{OtherStdin, Stdin};
+use crate::outlet::{Kind, Outlet, sync_folder_of};
+use crate::pipe_end::Writer;
+use crate::stdin::{self, OtherStdin, Stdin};
 use crate::steps::Steps;
 use crate::terminal::{Escape, Keyboard};
 use crate::watch::events::{self, Event};
 use crate::watch::progress::{self, Step};
 use crate::{Error, StateFolder, copied, detach, say};
+
+const INTERVAL: Duration = Duration::from_millis(50);
 
 /// Some of a stream's output, with its offset.
 type Piece = (u64, Vec<u8>);
@@ -52,6 +55,8 @@ pub(crate) struct Streams {
     earlier_input: OnceLock<Offsets>,
     /// How much of the job stream's input the guest has for good, once a node has said.
     job_input_committed: Mutex<Option<u64>>,
+    /// What writes the job's stdin, if this client reads that.
+    writer: OnceLock<Writer>,
     has_run: AtomicBool,
     is_suspended: AtomicBool,
     notifier: Notifier,
@@ -104,6 +109,7 @@ impl Streams {
             settled,
             earlier_input,
             job_input_committed,
+            writer: OnceLock::new(),
             has_run: AtomicBool::new(false),
             is_suspended: AtomicBool::new(false),
             notifier,
@@ -172,7 +178,39 @@ impl Streams {
 
     /// Records where this client's input comes from, unless the input has ended.
     pub fn claim_stdin(&self, other: OtherStdin) -> Result<Option<Stdin>, Error> {
+        if self.job.as_ref().and_then(Job::unfinished_stdin).is_some() {
+            self.writer.get_or_init(Writer::watch);
+        }
         Stdin::claim(&self.state.lock(), self.job.as_ref(), self.console.typed(), other)
+    }
+
+    /// This client is signalled or its guest suspended, which may have had the same cause as the closing of its stdin.
+    pub fn doubt_end_of_input(&self) -> Result<(), Error> {
+        let may_be_cut = self.writer.get().is_some_and(Writer::may_have_died);
+        if may_be_cut { stdin::doubt_end(&self.state.lock()) } else { Ok(()) }
+    }
+
+    pub fn may_have_cut_input(&self) -> bool {
+        stdin::is_end_in_doubt(&self.state.lock()).unwrap_or(true)
+    }
+
+    /// Whether any client has dropped some of the output. A mark that cannot be looked for may be there.
+    pub fn has_dropped_output(&self) -> bool {
+        drop_marker(&self.state.lock()).try_exists().unwrap_or(true)
+    }
+
+    /// Returns once the [closing of a pipe](crate::pipe_end) counts, which is after `hold` at the soonest. It fails if the guest is
+    /// suspended first, and never returns if the client leaves.
+    fn outlive_pipe(&self, hold: Duration) -> Result<(), Error> {
+        thread::sleep(hold);
+        let (consent, answer) = mpsc::channel();
+        self.notifier.send(Notice::PipeClosed(consent.clone()));
+        while !self.is_suspended() {
+            if answer.recv_timeout(INTERVAL).is_ok() {
+                return Ok(());
+            }
+        }
+        Err(Error::Suspended(self.state.lock().path().to_owned()))
     }
 
     /// Makes the input that has been read outlive a loss of power.
@@ -203,7 +241,13 @@ impl Streams {
             let _ = steps.add(false);
             self.bell.ring()
         };
-        Ok(job.siphon_stdin(io::stdin().as_fd(), on_input)?)
+        job.siphon_stdin(io::stdin().as_fd(), on_input)?;
+        let hold = self.writer.get().expect("stdin has been claimed").rest_of(SHUTDOWN_SKEW);
+        if job.unfinished_stdin().is_some() && self.outlive_pipe(hold).is_ok() {
+            job.close_stdin()?;
+            on_input();
+        }
+        Ok(())
     }
 
     /// It does not wait for room, so that an escape is seen even when the guest takes no input.
@@ -276,6 +320,7 @@ impl Streams {
         let mut runs = std::iter::from_fn(|| receive_run(pieces, &mut next));
         if let Err(error) =
             runs.try_for_each(|(offset, bytes)| self.pass(stream, &mut outlet, offset, &bytes))
+            && !matches!(error, Error::Suspended(_))
         {
             self.notifier.send(Notice::Failed(error));
         } else if let Some(Err(error)) = outlet.filter(|_| self.is_suspended()).map(Outlet::close) {
@@ -295,6 +340,10 @@ impl Streams {
         }
         match outlet.as_mut().map_or(Ok(()), |outlet| outlet.pass(offset, bytes)) {
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {
+                self.outlive_pipe(SHUTDOWN_SKEW)?;
+                let marker = drop_marker(&self.state.lock());
+                let mark = File::create(&marker).and_then(|_| sync_folder_of(&marker));
+                mark.map_err(Error::file("write", &marker))?;
                 *outlet = None;
                 self.notifier.send(Notice::ReaderGone);
             }
@@ -453,6 +502,11 @@ pub(crate) fn outlet_record(state: &StateFolder, name: &str) -> PathBuf {
 /// When the job's command started, if it has.
 pub(crate) fn job_began(state: &StateFolder) -> Option<SystemTime> {
     start_marker(state).metadata().and_then(|metadata| metadata.modified()).ok()
+}
+
+/// It exists once output has been dropped, so that no later client takes the job for a success.
+fn drop_marker(state: &StateFolder) -> PathBuf {
+    state.streams().join("dropped")
 }
 
 /// Its date is the moment at which the job's command started.

@@ -269,12 +269,12 @@ impl Job {
     }
 
     /// Makes `source` the rest of the command's standard input, calling `on_input` whenever there is more to
-    /// send. It blocks until the source or the job ends, so give it a thread. After an error the input is still open.
+    /// send. It blocks until the source or the job ends, so give it a thread. The input stays open until [`Job::close_stdin`].
     pub fn siphon_stdin(&self, source: BorrowedFd, on_input: impl Fn()) -> Result<(), JobError> {
         while self.wait_for_stdin_room() {
             let offset = self.progress().stdin_bytes;
             match self.spool.siphon(offset, source)? {
-                0 => self.close_stdin()?,
+                0 => break,
                 count => self.count_stdin(offset + count as u64)?,
             }
             on_input();

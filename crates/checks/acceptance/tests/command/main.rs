@@ -29,6 +29,7 @@ mod mistakes;
 mod network;
 mod old_folder;
 mod parities;
+mod pipelines;
 mod privacy;
 mod profile;
 mod programs;

@@ -1,6 +1,7 @@
 //! `spanvm exec`: a second command in a running guest, which behaves as if it ran here.
 //!
 //! A signal goes by a visit of its own, since the command's may be held up behind input that it does not read.
+//! The [end of the input](crate::pipe_end) never overtakes a signal. The command does not outlive this process, so that is enough.
 
 use std::ffi::OsString;
 use std::io::{self, IsTerminal, Write};
@@ -20,7 +21,8 @@ use spanvm_job::{JobError, Stream, Unreadable, encode_command, read_input};
 
 use super::{Visit, duplicate};
 use crate::attend::heed_signals;
-use crate::stopping::{Insistence, signal_status};
+use crate::pipe_end::Writer;
+use crate::stopping::{ECHO, Insistence, signal_status};
 use crate::target::Target;
 use crate::terminal::{self, RawTerminal};
 use crate::{Error, Subject};
@@ -37,8 +39,14 @@ pub struct ExecOptions {
 }
 
 enum Event {
-    Started { process: u64, input: Input },
+    Started {
+        process: u64,
+        input: Input,
+    },
     Signal(i32),
+    /// A signal's visit is over. It has the status that takes the place of 0.
+    Signalled(Result<u8, Error>),
+    InputEnded,
     InputFailed(JobError),
     Ended(Result<u8, Error>),
 }
@@ -62,7 +70,7 @@ pub fn exec(subject: &Subject, options: &ExecOptions) -> Result<u8, Error> {
     let has_terminal = options.terminal || options.command.is_empty() && io::stdin().is_terminal();
     let unreadable = Unreadable::of(io::stdin().as_fd()).filter(|_| !has_terminal);
     let (request, (events, inbox)) = (options.request(has_terminal, unreadable)?, mpsc::channel());
-    let mut signals = heed_signals()?;
+    let (mut signals, writer) = (heed_signals()?, Writer::watch());
     signals.add_signal(SIGWINCH).map_err(Error::host("listen for signals"))?;
     let (listener, visited) = (events.clone(), target.clone());
     thread::spawn(move || signals.forever().try_for_each(|signal| listener.send(Event::Signal(signal))));
@@ -70,7 +78,8 @@ pub fn exec(subject: &Subject, options: &ExecOptions) -> Result<u8, Error> {
     thread::spawn(move || reporter.send(Event::Ended(converse(&visited, &request, &reporter))));
 
     let (mut command, mut _raw, mut insistence) = (None, None, Insistence::default());
-    let (mut input_error, mut signalling) = (None, Vec::new());
+    let (mut input_error, mut signals_under_way, mut status) = (None, 0, 0);
+    let (mut owes_end, mut has_succeeded) = (false, false);
     loop {
         match (inbox.recv().expect("the listener for signals never ends"), &command) {
             (Event::Started { process, input }, _) => {
@@ -78,13 +87,15 @@ pub fn exec(subject: &Subject, options: &ExecOptions) -> Result<u8, Error> {
                     _raw = RawTerminal::enter().map_err(Error::host("set the terminal"))?;
                 }
                 command = Some((process, input.clone()));
-                let events = events.clone();
+                let (events, writer) = (events.clone(), writer.clone());
                 if unreadable.is_none() {
                     thread::spawn(move || {
-                        input.read_stdin().map_err(|error| events.send(Event::InputFailed(error)).is_ok())
+                        let read = input.read_stdin().map(|()| thread::sleep(writer.rest_of(ECHO)));
+                        events.send(read.map_or_else(Event::InputFailed, |()| Event::InputEnded))
                     });
                 }
             }
+            (Event::InputEnded, _) => owes_end = true,
             // The command must not see its input end, so it gets the hangup that it would get later.
             (Event::InputFailed(error), _) => {
                 input_error = Some(error);
@@ -94,15 +105,23 @@ pub fn exec(subject: &Subject, options: &ExecOptions) -> Result<u8, Error> {
             }
             (Event::Signal(SIGWINCH), _) => command.iter().for_each(|(_, input)| input.resize()),
             (Event::Signal(signal), &Some((process, _))) if !insistence.handle_signal() => {
-                let target = target.clone();
-                signalling.push(thread::spawn(move || send_signal(&target, process, signal)));
+                let (target, events) = (target.clone(), events.clone());
+                thread::spawn(move || events.send(Event::Signalled(send_signal(&target, process, signal))));
+                signals_under_way += 1;
             }
             (Event::Signal(signal), _) => return Ok(signal_status(signal)),
-            (Event::Ended(Ok(0)), _) if input_error.is_none() => {
-                let statuses = signalling.into_iter().map(|it| it.join().expect("a panic ends the process"));
-                return Ok(statuses.flatten().max().unwrap_or(0));
+            (Event::Signalled(outcome), _) => {
+                signals_under_way -= 1;
+                status = status.max(outcome?);
             }
+            (Event::Ended(Ok(0)), _) if input_error.is_none() => has_succeeded = true,
             (Event::Ended(outcome), _) => return input_error.map_or(outcome, |error| Err(error.into())),
+        }
+        if signals_under_way == 0 && has_succeeded {
+            return Ok(status);
+        } else if signals_under_way == 0 && std::mem::take(&mut owes_end) {
+            let (_, input) = command.clone().expect("input is read for a command");
+            thread::spawn(move || input.send(Record::new(Kind::End)));
         }
     }
 }
@@ -194,7 +213,6 @@ impl Input {
                 return Ok(());
             }
         }
-        let _ = self.send(Record::new(Kind::End));
         Ok(())
     }
 
