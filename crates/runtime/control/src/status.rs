@@ -75,6 +75,8 @@ pub struct Backlog {
     pub has_client: bool,
     /// How much there is.
     pub bytes: u64,
+    /// How much of that is on stdout and stderr. The rest is on the guest's disk too.
+    pub printed_bytes: u64,
     /// How long a stream has been full with none of it taken. The job blocks when it writes to that stream.
     pub blocked: Duration,
     /// Whether the guest has asked about a shared file, and has no answer yet.

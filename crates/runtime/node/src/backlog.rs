@@ -62,7 +62,8 @@ impl Arrival {
 impl Watch {
     fn look(&mut self, board: &Board, released: &Mark, has_client: bool) -> Backlog {
         let awaits_files = board.fs_requests(0).next().is_some();
-        let mut backlog = Backlog { has_client, bytes: 0, blocked: Duration::ZERO, awaits_files };
+        let mut backlog =
+            Backlog { has_client, bytes: 0, printed_bytes: 0, blocked: Duration::ZERO, awaits_files };
         for (stream, full) in JOB_STREAMS.into_iter().zip(&mut self.full) {
             let output = board.output(stream, 0, released);
             let bytes = released.output[stream.index()].saturating_sub(output.offset);
@@ -73,6 +74,7 @@ impl Watch {
                 .map_or_else(Instant::now, |(_, since)| since);
             *full = is_full.then_some((output.offset, since));
             backlog.bytes += bytes;
+            backlog.printed_bytes += if stream == StreamId::Job { 0 } else { bytes };
             backlog.blocked = backlog.blocked.max(full.map_or(Duration::ZERO, |(_, since)| since.elapsed()));
         }
         backlog

@@ -245,6 +245,11 @@ impl Survey {
         Some(self.usages.get(&self.best.as_ref()?.roster.devices)?.backlog?.has_client)
     }
 
+    /// How much of the job's stdout and stderr no client has taken, if the node with the devices has answered.
+    pub fn unread_bytes(&self) -> Option<u64> {
+        Some(self.usages.get(&self.best.as_ref()?.roster.devices)?.backlog?.printed_bytes)
+    }
+
     /// Whose the streams are, if the node with the devices has answered, and is not behind `view`.
     pub fn client_since(&self, view: ViewId) -> Option<ClientId> {
         self.client.filter(|&(said_in, _)| said_in >= view).map(|(_, client)| client)

@@ -165,7 +165,7 @@ impl Report {
     /// Takes the word of the node with the devices, and says so if the job is held up or may be.
     pub fn note_backlog(
         &mut self,
-        Backlog { has_client, bytes: waiting_bytes, blocked, awaits_files }: Backlog,
+        Backlog { has_client, bytes: waiting_bytes, blocked, awaits_files, .. }: Backlog,
     ) {
         const LASTING: Duration = Duration::from_secs(2);
         let blocked_seconds = blocked.as_secs_f64();
