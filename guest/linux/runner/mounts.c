@@ -52,7 +52,7 @@ void mount_share(uint64_t number, const char *path) {
     read_further_ahead(shared.st_dev);
     make_parents(path);
     int made = S_ISDIR(shared.st_mode) ? mkdir(path, 0755) : mknod(path, S_IFREG | 0444, 0);
-    if ((made != 0 && errno != EEXIST) || mount(entry, path, NULL, MS_BIND, NULL) != 0)
+    if ((made != 0 && errno != EEXIST) || chmod(path, MOUNT_POINT_MODE) != 0 || mount(entry, path, NULL, MS_BIND, NULL) != 0)
         fail("mount a share at", path);
     umount(SHARES);
     rmdir(SHARES);

@@ -33,6 +33,9 @@ enum kind {
     LEFT_OUT,
 };
 
+// What a share's mount point has beneath its mount, so that a kept disk tells it from a file or folder of the job's.
+enum { MOUNT_POINT_MODE = 01000 };
+
 // The bits of the `number` in the host's START.
 enum { WANTS_RESULTS = 1, KILLS_LEFTOVERS = 2 };
 
