@@ -4,9 +4,11 @@
 // cluster's key, and neither a forwarded port nor a process of the guest has one.
 
 #include <arpa/inet.h>
+#include <fcntl.h>
 #include <netinet/tcp.h>
 #include <pthread.h>
 #include <stdlib.h>
+#include <sys/file.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -19,9 +21,15 @@ enum { VISIT_PORT = 1, VISITORS = 0x0a800000, VISITOR_BITS = 23, RETRY_US = 1000
 static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
 static enum stage stage = NO_JOB;  // guarded by lock
 
+// While the inputs arrive, the runner's own program is locked. A visit waits for them by waiting for that lock.
 void enter_stage(enum stage next) {
+    static int program = -1;
+    if (next == STAGING)
+        program = open("/proc/self/exe", O_RDONLY | O_CLOEXEC);
     pthread_mutex_lock(&lock);
     stage = next;
+    if (flock(program, next == STAGING ? LOCK_EX : LOCK_UN) != 0)
+        fail("lock", "the runner");
     pthread_mutex_unlock(&lock);
 }
 

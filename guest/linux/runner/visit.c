@@ -10,6 +10,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/file.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -175,6 +176,10 @@ static int serve(enum stage stage) {
         struct record record = receive_record();
         struct header header = record.header;
         switch (header.kind) {
+        case READY:
+            if (flock(open("/proc/self/exe", O_RDONLY | O_CLOEXEC), LOCK_SH) != 0)
+                fail("wait for", "the inputs");
+            return 0;
         case ARGUMENT:
             add_argument(&request, &record);
             break;
@@ -210,7 +215,7 @@ static int serve(enum stage stage) {
 void serve_visit(enum stage stage) {
     signal(SIGPIPE, SIG_IGN);
     use_socket(STDIN_FILENO);
-    send_record((struct header){.kind = READY, .mode = VERSION}, "", "");
+    send_record((struct header){.kind = READY, .mode = VERSION, .number = stage}, "", "");
     send_record((struct header){.kind = EXIT, .mode = serve(stage)}, "", "");
     // Closing a socket that has unread input resets it, which could cut off the end of the output.
     shutdown(STDIN_FILENO, SHUT_WR);

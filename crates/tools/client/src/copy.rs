@@ -56,7 +56,7 @@ fn copy_live(subject: &Subject, origin: &Path, results: &Results) -> Result<(), 
     if !target.has_image()? {
         return Err(Error::NoImage);
     }
-    let mut visit = Visit::open(&target, None)?;
+    let mut visit = Visit::open_after_inputs(&target)?;
     visit.send(&Record { name: origin.as_os_str().as_bytes(), ..Record::new(Kind::Fetch) }.encode());
     loop {
         match visit.receive()? {

@@ -13,13 +13,13 @@ use std::time::{Duration, Instant};
 
 use signal_hook::consts::{SIGHUP, SIGTERM};
 use spanvm_control::folder;
-use spanvm_job::JobError;
+use spanvm_job::{JobError, if_present};
 
 use crate::attend::{become_client, heed_signals};
 use crate::logs::Tail;
 use crate::outlet::{Kind, Outlet};
 use crate::shutdown::HeldSignal;
-use crate::state::Stage;
+use crate::state::{Run, Stage};
 use crate::stop::StopRequest;
 use crate::stopping::{Insistence, signal_status};
 use crate::streams::{check_for_copy, open_outlets};
@@ -38,6 +38,35 @@ pub(crate) fn log_path(state: &StateFolder, stream: &str) -> PathBuf {
 pub(crate) fn open_log(state: &StateFolder, stream: &str) -> Result<File, Error> {
     let path = log_path(state, stream);
     File::options().append(true).create(true).mode(0o600).open(&path).map_err(Error::file("write", &path))
+}
+
+fn log_size(state: &StateFolder, stream: &str) -> Result<Option<u64>, Error> {
+    let path = log_path(state, stream);
+    Ok(if_present(path.symlink_metadata()).map_err(Error::file("read", &path))?.map(|it| it.len()))
+}
+
+/// Refuses a folder in which a file of the user's has the name of a log. It would pass for output, and be removed with the run.
+pub(crate) fn check_room_for_logs(state: &StateFolder) -> Result<(), Error> {
+    STREAMS.into_iter().try_for_each(|stream| {
+        log_size(state, stream)?.map_or(Ok(()), |_| Err(Error::LogInTheWay(log_path(state, stream))))
+    })
+}
+
+/// Whether the logs of a run may be the only copy of its output.
+pub(crate) fn has_unread_output(state: &StateFolder, run: &Run) -> Result<bool, Error> {
+    if !run.detached || release_marker(state).exists() {
+        return Ok(false);
+    }
+    STREAMS.into_iter().try_fold(false, |has, stream| Ok(has || log_size(state, stream)? > Some(0)))
+}
+
+/// Lets the next run in this folder remove the logs. If this cannot be saved, they are kept although they need not be.
+pub(crate) fn release_logs(state: &StateFolder) {
+    let _ = File::create(release_marker(state));
+}
+
+fn release_marker(state: &StateFolder) -> PathBuf {
+    state.streams().join("logs-released")
 }
 
 pub(crate) fn has_background_client(state: &StateFolder) -> bool {
@@ -123,11 +152,14 @@ pub(crate) fn attach(state: &StateFolder) -> Result<u8, Error> {
     }
 }
 
-/// The background client has said what went wrong, if anything did.
+/// To be called once all output has been passed on. The background client has said what went wrong, if anything did.
 fn exit_status(state: &StateFolder) -> Result<u8, Error> {
     let run = state.run()?;
     match run.stage {
-        Stage::Ended => Ok(run.exit_status.unwrap_or(OWN_ERROR)),
+        Stage::Ended => {
+            release_logs(state);
+            Ok(run.exit_status.unwrap_or(OWN_ERROR))
+        }
         Stage::Ending(_) => Ok(OWN_ERROR),
         Stage::Suspended => Ok(SUSPENDED),
         Stage::Loading | Stage::Started => Err(Error::BackgroundGone(state.path().to_owned())),

@@ -68,6 +68,12 @@ pub enum Error {
         "the job has been told to end, but needs its shared files for that: its owner must run `spanvm attach`"
     )]
     AwaitsFiles,
+    #[error(
+        "the job has ended, and the guest has the only copy of {0} bytes of its output: its owner must run `spanvm attach`"
+    )]
+    HoldsOutput(u64),
+    #[error("{} is there already, and a detached job's output goes to that file: move it, or give another --state", .0.display())]
+    LogInTheWay(PathBuf),
     #[error("{0}; add nodes, raise --node-memory or --node-disk, or lower --memory")]
     DoesNotFit(DoesNotFit),
     #[error(transparent)]
@@ -199,7 +205,9 @@ pub enum Error {
     ReplicaOutOfReach(SocketAddr),
     #[error("the guest has ended, and its disk was not kept")]
     NoRemains,
-    #[error("{0} of the guest's files could not be read, since it had not synced them; the rest are saved")]
+    #[error(
+        "{0} of the guest's files are not whole on its disk, since they were shared or not synced; the rest are saved"
+    )]
     PartlySalvaged(usize),
     #[error(
         "the files are saved, but check them: the guest's disk has no journal and was not shut down, so even one that was synced may be missing \

@@ -53,7 +53,7 @@ impl Tail {
     }
 }
 
-/// Prints the logs from their start. With `follow`, it goes on for as long as a client adds to them.
+/// Prints the logs from their start. With `follow`, it goes on for as long as a client adds to them, and fails unless the run has then ended.
 pub fn logs(state: &StateFolder, console: bool, follow: bool) -> Result<(), Error> {
     let run = state.run()?;
     let tails = match run.detached {
@@ -74,8 +74,11 @@ pub fn logs(state: &StateFolder, console: bool, follow: bool) -> Result<(), Erro
         }
         sleep(INTERVAL);
     }
-    let waits = follow && state.run().is_ok_and(|run| run.stage == Stage::Started);
-    if waits { Err(Error::BackgroundGone(state.path().to_owned())) } else { Ok(()) }
+    match state.run_if_any()?.filter(|now| follow && now.id == run.id).map(|now| now.stage) {
+        Some(Stage::Loading | Stage::Started) => Err(Error::BackgroundGone(state.path().to_owned())),
+        Some(Stage::Suspended) => Err(Error::Suspended(state.path().to_owned())),
+        Some(Stage::Ending(_) | Stage::Ended) | None => Ok(()),
+    }
 }
 
 fn print_news(tails: &mut [Tail]) -> Result<(), Error> {

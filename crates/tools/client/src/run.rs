@@ -29,8 +29,8 @@ use crate::state::{LocalSettings, Nodes, Run, Stage};
 use crate::tenure::Tenure;
 use crate::watch::events::{self, Event};
 use crate::{
-    Error, MachineOptions, PlanOptions, Size, StateFolder, Subject, ending, keygen, list, load_keys, remains,
-    say, status,
+    Error, MachineOptions, PlanOptions, Size, StateFolder, Subject, detach, ending, keygen, list, load_keys,
+    remains, say, status,
 };
 
 /// All that `spanvm run` is given.
@@ -89,12 +89,22 @@ pub fn run(options: &RunOptions) -> Result<u8, Error> {
     let mut client = Client::new(&state, signals, Tenure::first())?;
     if let Some(earlier) = state.run_if_any()? {
         list::unregister(&earlier);
-        if earlier.holds_results {
+        if earlier.holds_results || detach::has_unread_output(&state, &earlier)? {
             let kept = state.set_aside(&earlier)?;
             list::register(&kept, &Run { temporary: false, ..earlier.clone() });
-            say(format_args!("the last run in this folder has been moved, since {}", remains::advice(&kept)));
+            let path = kept.path().display();
+            let reason = match earlier.holds_results {
+                true => remains::advice(&kept),
+                false => format!(
+                    "no `attach` has taken its output: `spanvm logs --state {path}` prints it, and `spanvm rm --state {path}` frees it"
+                ),
+            };
+            say(format_args!("the last run in this folder has been moved, since {reason}"));
         }
         state.clear(&earlier)?;
+    }
+    if options.detach {
+        detach::check_room_for_logs(&state)?;
     }
     let run = options.record(id, &state, &machine)?;
     state.save_run(&run)?;

@@ -140,7 +140,11 @@ fn wind_down(target: &mut Target) -> Result<(), Error> {
             JobStage::Ended if target.survey()?.has_client() != Some(false) => {
                 unattended = Stopwatch::start()
             }
-            JobStage::Ended if unattended.read() > CLIENT_PATIENCE => return Ok(()),
+            JobStage::Ended if unattended.read() > CLIENT_PATIENCE => match target.survey()?.unread_bytes() {
+                Some(0) => return Ok(()),
+                Some(bytes) => return Err(Error::HoldsOutput(bytes)),
+                None => {}
+            },
             JobStage::Ended => {}
             // Linux cannot even close a shared file without an answer.
             JobStage::Running if target.survey()?.awaits_files_in_vain() => {

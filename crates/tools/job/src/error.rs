@@ -29,10 +29,12 @@ pub enum JobError {
     #[error("cannot write {}: choose a writable --out", path.display())]
     Output { path: PathBuf, source: io::Error },
     #[error(
-        "results that had arrived are gone, such as {}: put them back, or fetch /job/out again with `spanvm cp`, and then attach",
+        "results that had arrived are gone or have changed, such as {}: put them back, or fetch /job/out again with `spanvm cp`, and then attach",
         printable(.0.as_os_str().as_encoded_bytes())
     )]
     ResultsGone(PathBuf),
+    #[error("{} was moved or removed while the results arrived: put it back", .0.display())]
+    OutMoved(PathBuf),
     #[error("not every file has reached {} under its own name", .0.display())]
     Undelivered(PathBuf),
     #[error("cannot look at {}, which no result may replace", path.display())]

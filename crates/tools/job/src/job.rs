@@ -9,28 +9,28 @@
 //! Every method takes `&self`, and each stream has a lock of its own, so a slow reader of standard output holds
 //! up nothing else.
 
-use std::ffi::OsStr;
 use std::fs;
 use std::io::{self, Read, Write};
 use std::os::fd::BorrowedFd;
-use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 
+use crate::delivered::{DELIVERED_FILE, Delivered};
 use crate::progress::{Progress, ProgressFile, Stop};
 use crate::record::{self, Kind, Record};
 use crate::request::{SavedRequest, Script};
 use crate::stdin::{self, Spool};
-use crate::{JobError, OWN_ERROR, Phase, Remark, Request, Results, Stream, if_present, printable};
+use crate::{
+    Destination, JobError, OWN_ERROR, Phase, Remark, Request, Results, Stream, if_present, printable,
+};
 
 const REQUEST_FILE: &str = "request";
 const PROGRESS_FILE: &str = "progress";
 const STDIN_FILE: &str = "stdin";
-/// Has the path of one result that the guest has forgotten, by which the next client knows that the folder still holds such results.
-const DELIVERED_FILE: &str = "delivered";
 /// Exists once a result has been left out or renamed, so that no later client takes the job for a success.
 const UNDELIVERED_FILE: &str = "undelivered";
 /// Half of the least that the guest can hold back, so that it goes on sending during a sync.
@@ -40,7 +40,11 @@ const UNSYNCED_BYTES: u64 = 512 << 10;
 pub struct Job {
     folder: PathBuf,
     script: Script,
+    out: Option<Destination>,
     results: Option<Results>,
+    /// Set at the first result. It takes the place of `results` if that folder had been moved.
+    reopened: OnceLock<Option<Results>>,
+    delivered: Mutex<Delivered>,
     /// What there is to say about the inputs, until that is taken.
     remarks: Mutex<Vec<Remark>>,
     spool: Spool,
@@ -71,8 +75,6 @@ struct State {
     synced: u64,
     /// Whether the next client may begin after the record that made the current file.
     replays_within_file: bool,
-    /// The name of the first result that this client has closed, and whether that is on record.
-    first_result: Option<(Vec<u8>, bool)>,
     stdin_acknowledged: u64,
     changes: u64,
 }
@@ -86,7 +88,9 @@ impl Job {
         fs::create_dir_all(folder).map_err(JobError::state(folder))?;
         let file = ProgressFile::lock(&folder.join(PROGRESS_FILE))?;
         file.save(&progress)?;
-        if_present(fs::remove_file(folder.join(UNDELIVERED_FILE))).map_err(JobError::state(folder))?;
+        for name in [DELIVERED_FILE, UNDELIVERED_FILE] {
+            if_present(fs::remove_file(folder.join(name))).map_err(JobError::state(folder))?;
+        }
         // A spool's length says how much input there has been, so an earlier job's must go.
         Spool::open(&folder.join(STDIN_FILE))?.set_len(0)?;
         let bytes = postcard::to_stdvec(&request).expect("plain data can be serialized");
@@ -115,33 +119,25 @@ impl Job {
             })
             .map_err(JobError::state(folder))?;
         let job = Self::open(folder, request, file, progress)?;
-        job.check_delivered()?;
+        if let Some(results) = job.results().filter(|_| progress.announced == Phase::Running) {
+            job.delivered.lock().check(results)?;
+        }
         // A kill may have left the count behind the spool, and a loss of power ahead of it.
         job.count_stdin(job.spool.len()?)?;
         Ok(job)
     }
 
-    /// The folder may have been emptied, or lie on a file system that is not mounted. The rest of the results would then pass for all.
-    fn check_delivered(&self) -> Result<(), JobError> {
-        let Some(results) = self.results.as_ref().filter(|_| self.progress().announced == Phase::Running)
-        else {
-            return Ok(());
-        };
-        let note = self.folder.join(DELIVERED_FILE);
-        match if_present(fs::read(&note)).map_err(JobError::state(&note))? {
-            Some(name) if !name.is_empty() && !results.has(&name)? => {
-                Err(JobError::ResultsGone(results.path().join(OsStr::from_bytes(&name))))
-            }
-            _ => Ok(()),
-        }
+    fn results(&self) -> Option<&Results> {
+        self.reopened.get().and_then(Option::as_ref).or(self.results.as_ref())
     }
 
-    /// To be called when the results that have been closed are synced.
-    fn note_delivered(&self) -> Result<(), JobError> {
-        let mut state = self.state.lock();
-        let Some((name, is_noted @ false)) = &mut state.first_result else { return Ok(()) };
-        self.write_note(DELIVERED_FILE, name)?;
-        *is_noted = true;
+    /// Until its first result, a client follows the path of `--out`, and not a folder that was moved from there.
+    fn follow_out(&self) -> Result<(), JobError> {
+        if let (None, Some(results), Some(out)) = (self.reopened.get(), &self.results, &self.out) {
+            let reopened = (!results.is_in_place()?).then(|| Results::open(out)).transpose()?;
+            reopened.iter().try_for_each(|results| self.delivered.lock().check(results))?;
+            self.reopened.get_or_init(|| reopened);
+        }
         Ok(())
     }
 
@@ -164,7 +160,6 @@ impl Job {
             received: progress.settled,
             synced: 0,
             replays_within_file: true,
-            first_result: None,
             stdin_acknowledged: 0,
             changes: 0,
         };
@@ -172,6 +167,9 @@ impl Job {
             folder: folder.to_owned(),
             script: request.script,
             results: request.out.as_ref().map(Results::open).transpose()?,
+            out: request.out,
+            reopened: OnceLock::new(),
+            delivered: Mutex::new(Delivered::of_job(folder)),
             remarks: Mutex::default(),
             spool: Spool::open(&folder.join(STDIN_FILE))?,
             unsettled: Default::default(),
@@ -316,7 +314,11 @@ impl Job {
 
     /// What the user should know about the inputs and the results, and has not been told.
     pub fn take_remarks(&self) -> Vec<Remark> {
-        self.remarks.lock().drain(..).chain(self.results.iter().flat_map(Results::take_remarks)).collect()
+        self.remarks
+            .lock()
+            .drain(..)
+            .chain(self.results().into_iter().flat_map(Results::take_remarks))
+            .collect()
     }
 
     fn wait_for_stdin_room(&self) -> bool {
@@ -355,7 +357,7 @@ impl Job {
     /// must be where an earlier client let the guest forget, which is among the results.
     pub fn continue_output_from(&self, stream: Stream, offset: u64) -> Result<(), JobError> {
         let mut unsettled = self.unsettled[stream.index()].lock();
-        if let (Stream::Job, Some(results)) = (stream, &self.results)
+        if let (Stream::Job, Some(results)) = (stream, self.results())
             && results.is_marked_incomplete()?
         {
             self.write_note(UNDELIVERED_FILE, &[])?;
@@ -405,7 +407,10 @@ impl Job {
     /// So many bytes have arrived after the record already.
     fn handle_record(&self, record: &Record, following_bytes: usize) -> Result<(), JobError> {
         let Progress { mut announced, mut ends, .. } = self.progress();
-        match (announced, record.kind, &self.results) {
+        if announced == Phase::Running {
+            self.follow_out()?;
+        }
+        match (announced, record.kind, self.results()) {
             (_, Kind::Failure, _) => return Err(JobError::Runner(printable(record.data))),
             (Phase::Booting, Kind::Ready, _) if record.mode == record::VERSION => announced = Phase::Loading,
             (Phase::Booting, Kind::Ready, _) => return Err(JobError::Version(record.mode)),
@@ -423,8 +428,8 @@ impl Job {
                     self.write_note(UNDELIVERED_FILE, &[])?;
                     results.mark_incomplete(true)?;
                 }
-                if record.kind == Kind::Close {
-                    self.state.lock().first_result.get_or_insert_with(|| (record.name.to_vec(), false));
+                if matches!(record.kind, Kind::Close | Kind::Link) && !record.name.is_empty() {
+                    self.delivered.lock().add(results, record.name)?;
                 }
             }
             (Phase::Running, Kind::Unsent, _) => {}
@@ -434,7 +439,7 @@ impl Job {
                     record.number;
             }
             (Phase::Running, Kind::Exit, results) => {
-                results.iter().for_each(Results::unlock);
+                results.into_iter().for_each(Results::unlock);
                 announced = Phase::Exited(match record.mode {
                     0 if self.has_undelivered_results() => OWN_ERROR,
                     status => status.try_into().unwrap_or(255),
@@ -467,7 +472,7 @@ impl Job {
         };
         if is_due {
             results.sync_before(next)?;
-            self.note_delivered()?;
+            self.delivered.lock().sync()?;
             self.update(|progress| progress.replay_from = offset)?;
             let mut state = self.state.lock();
             state.file.sync()?;

@@ -11,6 +11,7 @@
 //! All that a job knows is in its folder, so the process that holds it may be killed at any moment, or its
 //! machine lose power, and another can [`Job::resume`].
 
+mod delivered;
 mod error;
 mod ext4;
 mod file_time;

@@ -10,7 +10,7 @@
 //! and ends with `Exit` or `Failure`. There, `Start` asks for a terminal if `mode` is 1, of the size that `Resize` would give,
 //! and the runner's `Start` has the process's id in `number`. `Data` is then input, or output for the port `mode`, and `End`
 //! ends the input. `Signal` is a request of its own, for the process group `number`, and its `Exit` has `mode` 1 if the
-//! group's leader had ended.
+//! group's leader had ended. The runner's `Ready` has a [`JobStage`] in `number`. As a request, `Ready` waits until the inputs are in place.
 //!
 //! This file is part of the wire format: see `make protocol`.
 

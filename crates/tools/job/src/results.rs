@@ -164,11 +164,18 @@ impl Results {
         if !matches!(record.kind, Kind::Folder | Kind::File | Kind::Link | Kind::Data | Kind::Close) {
             return Err(JobError::Protocol("a record out of turn"));
         }
+        if record.kind != Kind::Data {
+            self.check_in_place()?;
+        }
         if record.kind == Kind::Close && record.name.is_empty() {
             return self.folder.sync_all().map_err(JobError::output(&self.path));
         }
         let (parents, leaf) = split(record.name)?;
         self.apply_at(&parents, leaf, record).map_err(self.error_at(record.name))
+    }
+
+    fn check_in_place(&self) -> Result<(), JobError> {
+        if self.is_in_place()? { Ok(()) } else { Err(JobError::OutMoved(self.path.clone())) }
     }
 
     /// Syncs the entry that `record` is about to add to, and the folders above it. All else has been closed.
@@ -186,11 +193,40 @@ impl Results {
         sync().map_err(self.error_at(record.name))
     }
 
-    /// Whether anything is in the place of the result with a name.
-    pub(crate) fn has(&self, name: &[u8]) -> Result<bool, JobError> {
+    /// The size of what is in the place of the result with a name, if anything is. A folder counts as empty.
+    pub(crate) fn size_of(&self, name: &[u8]) -> Result<Option<u64>, JobError> {
+        let present =
+            self.look_at(name, |it| Ok(statat(&it.parent, &it.leaf, AtFlags::SYMLINK_NOFOLLOW)?))?;
+        Ok(present.map(|it| if FileType::from_raw_mode(it.st_mode).is_dir() { 0 } else { it.st_size as u64 }))
+    }
+
+    /// Opens the file that the result with a name would replace, if there is one that can be read.
+    pub(crate) fn open_present(&self, name: &[u8]) -> Result<Option<File>, JobError> {
+        self.look_at(name, |entry| match entry.kind()? {
+            Some(FileType::RegularFile) => {
+                Ok(openat(&entry.parent, &entry.leaf, CAREFULLY, Mode::empty())?.into())
+            }
+            _ => Err(Errno::NOENT.into()),
+        })
+    }
+
+    fn look_at<T>(
+        &self,
+        name: &[u8],
+        look: impl FnOnce(Entry) -> io::Result<T>,
+    ) -> Result<Option<T>, JobError> {
         let (parents, leaf) = split(name)?;
-        let kind = self.walk(&parents).and_then(|(parent, _)| self.entry(parent, leaf)?.kind());
-        Ok(if_present(kind).map_err(self.error_at(name))?.flatten().is_some())
+        let found = self.walk(&parents).and_then(|(parent, _)| look(self.entry(parent, leaf)?));
+        if_present(found).map_err(self.error_at(name))
+    }
+
+    /// Whether its path still leads to the folder. One that the user has moved away is theirs, and takes no more results.
+    pub(crate) fn is_in_place(&self) -> Result<bool, JobError> {
+        let look = || {
+            let (held, named) = (self.folder.metadata()?, if_present(self.path.metadata())?);
+            Ok(named.is_some_and(|named| (named.dev(), named.ino()) == (held.dev(), held.ino())))
+        };
+        look().map_err(JobError::output(&self.path))
     }
 
     /// Adds a hole to a file that has been made and not closed, so that it has so many bytes.
@@ -205,6 +241,7 @@ impl Results {
 
     /// Closes a file or folder for which no guest has given a digest.
     pub(crate) fn close_salvaged(&self, name: &[u8], mode: u32, time: FileTime) -> Result<(), JobError> {
+        self.check_in_place()?;
         let (parents, leaf) = split(name)?;
         let close = || {
             let entry = self.entry(self.walk(&parents)?.0, leaf)?;
@@ -256,7 +293,7 @@ impl Results {
         self.remarks.lock().push(remark);
     }
 
-    fn error_at(&self, name: &[u8]) -> impl Fn(io::Error) -> JobError {
+    pub(crate) fn error_at(&self, name: &[u8]) -> impl Fn(io::Error) -> JobError {
         move |source| JobError::Output { path: self.path.join(name.escape_ascii().to_string()), source }
     }
 

@@ -3,6 +3,9 @@
 //! It makes the records that the runner would have sent, so the files meet the same checks on their way to the host.
 //! The disk was never unmounted and its guest may be hostile: what can be read is saved, the rest is reported, and
 //! the work is held to what the disk has room for.
+//!
+//! Nothing here stands in for a file that the disk lacks. A share's mount point is reported and not copied. So is a file that is
+//! only a short or holed copy of the one that it would replace, as an input is that was never synced.
 
 use std::collections::HashSet;
 use std::ffi::OsStr;
@@ -10,6 +13,7 @@ use std::fs::File;
 use std::io;
 use std::mem::{replace, take};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use crate::file_time::FileTime;
@@ -19,6 +23,10 @@ use crate::{Ext4, Inode, InodeKind, JobError, Results, links, printable};
 const MOST_DEPTH: usize = 128;
 /// A disk with more damage than this is not worth reading on.
 const MOST_UNREAD: usize = 100_000;
+/// The sticky bit and no rights, as in `guest/linux/runner/record.h`.
+const MOUNT_POINT_MODE: u32 = 0o1000;
+const SHARED: &str = "it was shared from the host, and is not on the disk";
+const LESSER: &str = "the disk has only a part of the file that it would replace, which is left as it is";
 
 struct Salvage<'a> {
     disk: &'a Ext4,
@@ -39,6 +47,9 @@ pub fn salvage(disk: &File, origin: &Path, results: &Results) -> Result<Vec<JobE
     let unreadable =
         |reason: io::Error| JobError::Salvage { path: printable(path), reason: reason.to_string() };
     let disk = &disk.try_clone().and_then(Ext4::new).map_err(unreadable)?;
+    if origin.ancestors().any(|it| disk.find(it.as_os_str().as_bytes()).is_ok_and(|it| is_mount_point(&it))) {
+        return Err(unreadable(io::Error::other(SHARED)));
+    }
     let inode = disk.find(path).map_err(unreadable)?;
     let (folders, unread) = Default::default();
     let mut salvage = Salvage {
@@ -60,6 +71,10 @@ pub fn salvage(disk: &File, origin: &Path, results: &Results) -> Result<Vec<JobE
     }
     results.apply(&Record::new(Kind::Close))?;
     Ok(salvage.unread)
+}
+
+fn is_mount_point(inode: &Inode) -> bool {
+    inode.mode & 0o7777 == MOUNT_POINT_MODE
 }
 
 impl Salvage<'_> {
@@ -89,6 +104,10 @@ impl Salvage<'_> {
     fn copy(&mut self, inode: &Inode, name: &[u8], depth: usize) -> Result<(), JobError> {
         let record = |kind| Record { name, mode: inode.mode, ..Record::new(kind) };
         match inode.kind() {
+            _ if is_mount_point(inode) => return Err(self.unreadable(name, io::Error::other(SHARED))),
+            InodeKind::File if self.is_lesser_copy(inode, name)? => {
+                return Err(self.unreadable(name, io::Error::other(LESSER)));
+            }
             InodeKind::Link => return self.copy_link(inode, name, depth),
             InodeKind::Folder => {
                 self.results.apply(&record(Kind::Folder))?;
@@ -126,6 +145,27 @@ impl Salvage<'_> {
             }
             _ => self.results.apply(&Record { name, data, ..Record::new(Kind::LeftOut) }),
         }
+    }
+
+    /// Whether the host's file of this name differs from this one only in having bytes where this has zeros, or has ended.
+    fn is_lesser_copy(&self, file: &Inode, name: &[u8]) -> Result<bool, JobError> {
+        let (unreadable, failed) = (|reason| self.unreadable(name, reason), self.results.error_at(name));
+        let Some(present) = self.results.open_present(name)? else { return Ok(false) };
+        let Some(missing) = present.metadata().map_err(&failed)?.len().checked_sub(file.bytes) else {
+            return Ok(false);
+        };
+        let (mut offset, mut is_lesser) = (0, missing > 0);
+        while offset < file.bytes {
+            let kept = self.disk.read(file, offset, MAX_DATA_BYTES as u64).map_err(unreadable)?;
+            let mut whole = vec![0; kept.len()];
+            present.read_exact_at(&mut whole, offset).map_err(&failed)?;
+            if kept.iter().zip(&whole).any(|(&kept, &whole)| kept != whole && kept != 0) {
+                return Ok(false);
+            }
+            is_lesser |= kept != whole;
+            offset += kept.len() as u64;
+        }
+        Ok(is_lesser)
     }
 
     /// A hole stays one, since a file may be far larger than its disk.

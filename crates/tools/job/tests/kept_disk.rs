@@ -244,3 +244,25 @@ fn link_to_a_folder_gives_way_to_a_copy_and_one_with_no_end_is_left_out() {
         assert!(disk.path(name).symlink_metadata().is_err(), "{name}");
     }
 }
+
+#[test]
+fn file_replaces_none_of_which_it_is_a_short_or_holed_copy() {
+    let kept = [("empty", ""), ("short", "AC"), ("holed", "A\0\0T"), ("same", "ACGT"), ("other", "AG")];
+    let disk =
+        Disk::new(LAYOUTS[1], 8, |out| kept.iter().for_each(|it| fs::write(out.join(it.0), it.1).unwrap()));
+    disk.run("mkdir -p got/out; cd got/out; printf ACGT | tee empty short holed same other");
+    assert_eq!(disk.fetch("/out").unwrap().len(), 3);
+    assert_eq!(disk.run("cd got/out; cat empty short holed same other"), "ACGTACGTACGTACGTAG");
+}
+
+#[test]
+fn mount_point_is_reported_however_it_is_reached() {
+    let disk = Disk::new(LAYOUTS[1], 8, |out| {
+        fs::write(out.join("file"), "").and_then(|()| fs::create_dir(out.join("../folder"))).unwrap();
+        symlink("/folder", out.join("link")).unwrap();
+    });
+    disk.debugfs("sif /out/file mode 0101000\nsif /folder mode 041000");
+    assert_eq!(disk.fetch("/out").unwrap().len(), 2);
+    assert!(disk.fetch("/out/file").is_err() && disk.fetch("/out/link").is_err());
+    assert_eq!(disk.run("ls -A got/out"), "");
+}

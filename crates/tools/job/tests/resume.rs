@@ -319,6 +319,45 @@ fn rest_of_the_results_does_not_pass_for_all_once_the_first_are_gone() {
 }
 
 #[test]
+fn every_result_that_had_arrived_must_still_be_whole() {
+    let root = tempdir().unwrap();
+    let (folder, result, data) =
+        (root.path().join("job"), root.path().join("out/50"), pattern(MAX_DATA_BYTES));
+    let file =
+        |name: &str| [entry(Kind::File, name, &[]), entry(Kind::Data, name, &data), closing(name, &data)];
+    let job = Job::create(&folder, &request(root.path())).unwrap();
+    for record in [started()].into_iter().chain((0..130).flat_map(|name| file(&name.to_string()))) {
+        job.handle_output(Stream::Job, job.received(Stream::Job), &record, &mut sink()).unwrap();
+    }
+    drop(job);
+    fs::write(&result, "").unwrap();
+    assert!(matches!(Job::resume(&folder), Err(JobError::ResultsGone(_))));
+    fs::remove_file(&result).unwrap();
+    assert!(matches!(Job::resume(&folder), Err(JobError::ResultsGone(_))));
+    fs::write(&result, &data).unwrap();
+    // A loss of power has torn the list's last entry.
+    fs::File::options()
+        .append(true)
+        .open(folder.join("delivered"))
+        .unwrap()
+        .write_all(b"\0abc 1 tor")
+        .unwrap();
+    Job::resume(&folder).unwrap();
+}
+
+#[test]
+fn folder_that_is_moved_while_results_arrive_takes_no_more() {
+    let root = tempdir().unwrap();
+    let job = Job::create(&root.path().join("job"), &request(root.path())).unwrap();
+    fs::write(root.path().join("out/a"), "old").unwrap();
+    let first = [started(), entry(Kind::File, "a", &[]), entry(Kind::Data, "a", b"new")].concat();
+    job.handle_output(Stream::Job, 0, &first, &mut sink()).unwrap();
+    fs::rename(root.path().join("out"), root.path().join("saved")).unwrap();
+    assert!(job.handle_output(Stream::Job, first.len() as u64, &closing("a", b"new"), &mut sink()).is_err());
+    assert_eq!(fs::read(root.path().join("saved/a")).unwrap(), b"old");
+}
+
+#[test]
 fn input_that_is_longer_than_its_size_is_not_sent_as_empty() {
     let root = tempdir().unwrap();
     let request = Request { inputs: vec!["/proc/version".into()], ..request(root.path()) };

@@ -50,7 +50,12 @@ fn cluster_file_alone_drains_profiles_visits_and_stops_after_a_node_is_lost() {
 fn job_with_no_client_is_told_and_its_owner_finds_the_results_later() {
     let sandbox = Sandbox::new();
     let _cluster = cluster_of(&sandbox, 3);
-    signal(start(&sandbox, "--config cluster.toml --memory 256M --out result", JOB).id(), Signal::KILL);
+    // It prints nothing, since `stop` does not discard output that no client has taken.
+    let (flags, job) = ("--config cluster.toml --memory 256M --out result", format!("exec &>log; {JOB}"));
+    let run = sandbox.start(&mut crate::script(&sandbox, flags, &job));
+    let look = || sandbox.start(&mut by_file("exec", "-- grep -q ready log")).finish(LIMIT).code;
+    wait_until("the job is ready", || (look() == Some(0)).then_some(()));
+    signal(run.id(), Signal::KILL);
     assert!(succeed(&sandbox, &mut by_file("stop", "")).stderr.contains("no client"));
     assert!(succeed(&sandbox, &mut by_file("status", "")).stderr.contains("every node is idle"));
 

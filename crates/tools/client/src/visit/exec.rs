@@ -142,7 +142,7 @@ impl ExecOptions {
 
 /// Starts the command, and passes on its output until it has ended.
 fn converse(target: &Target, request: &[u8], events: &Sender<Event>) -> Result<u8, Error> {
-    let mut visit = Visit::open(target, None)?;
+    let mut visit = Visit::open_after_inputs(target)?;
     let input = Input(Arc::new(Mutex::new(duplicate(&visit.socket)?)));
     let streams = (io::stdout(), io::stderr());
     let [mut stdout, mut stderr] =

@@ -35,6 +35,8 @@ pub(crate) struct Visit {
     /// Bytes that have come. The first `used` belong to records that have been returned.
     received: Vec<u8>,
     used: usize,
+    /// Whether the job's inputs had not all come when it began.
+    is_early: bool,
     /// Why the link gave up, once it has.
     failure: Receiver<Error>,
     link: Arc<Link>,
@@ -48,8 +50,11 @@ impl Visit {
         loop {
             let mut visit = Self::call(target.clone())?;
             match visit.await_greeting(patience) {
-                Ok((Kind::Ready, VERSION)) => return visit.set_patience(None).map(|()| visit),
-                Ok((_, version)) => return Err(JobError::Version(version).into()),
+                Ok((Kind::Ready, VERSION, stage)) => {
+                    visit.is_early = stage == JobStage::Staging as u64;
+                    return visit.set_patience(None).map(|()| visit);
+                }
+                Ok((_, version, _)) => return Err(JobError::Version(version).into()),
                 Err(Error::VisitCutShort)
                     if first_refusal.get_or_insert_with(Instant::now).elapsed() < REFUSALS =>
                 {
@@ -61,15 +66,29 @@ impl Visit {
         }
     }
 
-    fn await_greeting(&mut self, patience: Option<Duration>) -> Result<(Kind, u32), Error> {
+    /// Waits also until the job's inputs, shares and variables are in place, since a part of them would pass for all.
+    pub fn open_after_inputs(target: &Target) -> Result<Self, Error> {
+        let mut visit = Self::open(target, None)?;
+        if !visit.is_early {
+            return Ok(visit);
+        }
+        visit.send(&Record::new(Kind::Ready).encode());
+        match visit.await_greeting(None) {
+            // The end of a job ends every visit.
+            Ok(_) | Err(Error::VisitCutShort) => Self::open(target, None),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn await_greeting(&mut self, patience: Option<Duration>) -> Result<(Kind, u32, u64), Error> {
         let mut receive = |patience| {
             self.set_patience(patience)?;
-            self.receive().map(|record| (record.kind, record.mode))
+            self.receive().map(|record| (record.kind, record.mode, record.number))
         };
         match receive(patience.or(Some(LONG))) {
             Err(Error::NoRunner) if patience.is_none() => {
                 say(
-                    "still waiting for the guest to answer, which needs it booted and its network up; Ctrl-C gives up",
+                    "still waiting for the guest to answer, which needs it booted, its inputs sent and its network up; Ctrl-C gives up",
                 );
                 receive(None)
             }
@@ -87,7 +106,15 @@ impl Visit {
             let _ = report.send(carrier.carry(&mut target, reader, &from_guest));
             let _ = waiter.shutdown(Shutdown::Both);
         });
-        Ok(Self { socket, received: Vec::new(), used: 0, failure, link, _forwarder: forwarder })
+        Ok(Self {
+            socket,
+            received: Vec::new(),
+            used: 0,
+            is_early: false,
+            failure,
+            link,
+            _forwarder: forwarder,
+        })
     }
 
     fn set_patience(&self, patience: Option<Duration>) -> Result<(), Error> {
