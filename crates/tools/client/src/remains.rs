@@ -93,6 +93,7 @@ pub fn remove(state: &StateFolder, force: bool) -> Result<(), Error> {
     state.save_run(&Run { stage: Stage::Ended, holds_results: false, ..run.clone() })?;
     replicas::discard(state, &run);
     list::unregister(&run);
+    crate::detach::release_logs(state);
     if run.temporary {
         state.remove()?;
     }
