@@ -64,13 +64,12 @@ static void close_input_if_ended(void) {
     }
 }
 
-// Input that nobody will read is dropped, so the host never waits to send.
 static void *pump_input(void *argument) {
     struct pump *pump = argument;
     char buffer[COPY_BYTES];
     for (;;) {
         size_t count = read_port(pump->port, buffer, sizeof buffer);
-        write_all(pump->pipe, buffer, count);
+        feed_input(pump->pipe, buffer, count);
         pthread_mutex_lock(&input_lock);
         input_bytes += count;
         close_input_if_ended();
@@ -151,6 +150,7 @@ void start_command(const struct request *request) {
     char **arguments = request->arguments;
     grace_s = request->grace_s;
     int standard[] = {connect_pump(&input), connect_pump(&outputs[0]), connect_pump(&outputs[1])};
+    begin_counting_input(standard[0], input.pipe);
     signal(SIGPIPE, SIG_IGN);
     if ((command = fork()) < 0)
         fail("start", arguments[0]);

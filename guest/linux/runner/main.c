@@ -115,7 +115,7 @@ static void run_job(void) {
 
     hand_over(request.wants_results, status);
     finish_output();
-    send_record((struct header){.kind = EXIT, .mode = status}, "", "");
+    send_record((struct header){.kind = EXIT, .mode = status, .number = end_counting_input()}, "", "");
     pthread_join(obeying, NULL);
     power_off();
 }

@@ -123,5 +123,10 @@ void *listen_for_visits(void *unused);
 void enter_stage(enum stage stage);
 void set_variable(struct record *record);
 
+// unread.c
+void begin_counting_input(int reading, int writing);
+void feed_input(int writing, const char *bytes, size_t count);
+uint64_t end_counting_input(void);
+
 // visit.c
 _Noreturn void serve_visit(enum stage stage);

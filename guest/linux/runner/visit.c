@@ -54,15 +54,16 @@ static void open_pipes(int standard[3]) {
         ends[fd] = pipe[fd == 0];
         standard[fd] = pipe[fd != 0];
     }
+    begin_counting_input(standard[0], ends[0]);
 }
 
-// Input that nobody will read is dropped. The process ends when the visitor closes its side.
+// The process ends when the visitor closes its side.
 static void *pump_input(void *unused) {
     for (;;) {
         struct record record = receive_record();
         struct winsize size = window(record.header);
         if (record.header.kind == DATA) {
-            write_all(ends[0], record.data, record.header.data_bytes);
+            feed_input(ends[0], record.data, record.header.data_bytes);
         } else if (record.header.kind == RESIZE) {
             ioctl(ends[0], TIOCSWINSZ, &size);
         } else if (record.header.kind == END && isatty(ends[0])) {
@@ -216,7 +217,8 @@ void serve_visit(enum stage stage) {
     signal(SIGPIPE, SIG_IGN);
     use_socket(STDIN_FILENO);
     send_record((struct header){.kind = READY, .mode = VERSION, .number = stage}, "", "");
-    send_record((struct header){.kind = EXIT, .mode = serve(stage)}, "", "");
+    int outcome = serve(stage);
+    send_record((struct header){.kind = EXIT, .mode = outcome, .number = end_counting_input()}, "", "");
     // Closing a socket that has unread input resets it, which could cut off the end of the output.
     shutdown(STDIN_FILENO, SHUT_WR);
     while (poll(&(struct pollfd){STDIN_FILENO, POLLRDHUP, 0}, 1, -1) < 0)
