@@ -34,7 +34,7 @@ pub(crate) fn create(run: RunId) {
     }
 }
 
-fn homes() -> impl Iterator<Item = PathBuf> {
+pub(crate) fn homes() -> impl Iterator<Item = PathBuf> {
     let public = format!("/var/tmp/spanvm-witness-{}", rustix::process::geteuid().as_raw());
     state_home().map(|home| home.join("spanvm-witness")).into_iter().chain([public.into()])
 }
