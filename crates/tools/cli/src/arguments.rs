@@ -5,6 +5,7 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::time::Duration;
 
+use clap::builder::{OsStringValueParser, TypedValueParser};
 use clap::{Args, Parser, Subcommand, value_parser};
 use spanvm_client::{MachineOptions, NodeName, NodeOptions, RunId, RunOptions, Size};
 use spanvm_forward::Forward;
@@ -321,8 +322,25 @@ pub struct Cluster {
 #[derive(Args)]
 pub struct Environment {
     /// Set a variable for COMMAND. NAME alone passes on this shell's value, if it has one
-    #[arg(short, long, value_name = "NAME[=VALUE]")]
+    #[arg(short, long, value_name = "NAME[=VALUE]", value_parser = OsStringValueParser::new().try_map(named))]
     env: Vec<OsString>,
+}
+
+fn named(variable: OsString) -> Result<OsString, &'static str> {
+    match variable.as_encoded_bytes() {
+        [] | [b'=', ..] => Err("a variable needs a name"),
+        _ => Ok(variable),
+    }
+}
+
+/// Nobody wants a few bytes of a disk, so a small number has lost its unit.
+pub fn disk_size(text: &str) -> Result<Size, String> {
+    match text.parse() {
+        Ok(Size(1..0x10_0000)) if text.ends_with(|last: char| last.is_ascii_digit()) => {
+            Err(format!("it needs a unit, as in {text}G"))
+        }
+        size => size.map_err(|reason| reason.to_string()),
+    }
 }
 
 impl Environment {
@@ -353,6 +371,7 @@ pub struct Run {
     node_memory: Option<Size>,
     /// The most that a node may start with on its disk, if the guest does not fit in RAM [default: half of its memory]
     #[arg(long, value_name = "SIZE")]
+    #[arg(value_parser = disk_size)]
     node_disk: Option<Size>,
     /// Do without protection, which is on with three nodes or more
     #[arg(long)]
@@ -401,6 +420,7 @@ pub struct Run {
     shares: Vec<PathBuf>,
     /// The least room on the guest's disk for all that it writes, results included [default: what the image has free]
     #[arg(long, value_name = "SIZE")]
+    #[arg(value_parser = disk_size)]
     scratch: Option<Size>,
     /// The folder that takes what COMMAND leaves in /job/out
     #[arg(long, value_name = "DIR", requires = "command")]

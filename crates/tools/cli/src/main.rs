@@ -31,7 +31,7 @@ use crate::arguments::{Arguments, Cluster, Command, State};
 
 fn main() -> ExitCode {
     let status = run().unwrap_or_else(|error| {
-        say(format!("{error:#}").replace('\n', " "));
+        say(spanvm_job::printable(format!("{error:#}").as_bytes()));
         OWN_ERROR
     });
     client::outlet::stop_writing();

@@ -32,6 +32,7 @@ pub struct Plan {
     server_cores: Option<u16>,
     /// The most that a node may start with on its disk [default: half of --node-memory]
     #[arg(long, value_name = "SIZE")]
+    #[arg(value_parser = crate::arguments::disk_size)]
     node_disk: Option<Size>,
     /// Do without protection, which is on with three nodes or more
     #[arg(long)]
@@ -55,6 +56,7 @@ pub struct Plan {
     inputs: Option<Size>,
     /// All that the job writes outside /job/out, even if it deletes it again
     #[arg(long, value_name = "SIZE")]
+    #[arg(value_parser = crate::arguments::disk_size)]
     scratch: Option<Size>,
     /// What the job leaves in /job/out
     #[arg(long, value_name = "SIZE")]

@@ -272,6 +272,7 @@ impl Client {
     /// Ends a run whose guest has done its work. The root disk is freed only if the job has succeeded and left nothing there to want.
     fn finish(&mut self, run: &Run, streams: &Streams, status: u8, reported: u8) -> Result<u8, Error> {
         streams.tell_remarks();
+        streams.give_back_stdin();
         let shortfall = streams.shortfall().inspect(|shortfall| say(shortfall));
         let summary = summary::give(&self.state, run);
         // Whoever attaches to a detached job learns only what is on record.
@@ -460,11 +461,11 @@ fn halted_early(log: &Path) -> Error {
 
 /// From now on, a signal waits for a [`Client`], and does not end the process before the guest is seen to.
 pub(crate) fn heed_signals() -> Result<Signals, Error> {
-    let heeded = [SIGINT, SIGTERM].into_iter().chain((!is_ignored(SIGHUP)).then_some(SIGHUP));
+    let heeded = [SIGHUP, SIGINT, SIGTERM].into_iter().filter(|&signal| !is_ignored(signal));
     Signals::new(heeded).map_err(Error::host("listen for signals"))
 }
 
-/// Under `nohup`, a hangup must stay ignored.
+/// A signal must stay ignored, as a hangup is under `nohup`, and Ctrl-C for a script's job in the background.
 fn is_ignored(signal: i32) -> bool {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     let mask =

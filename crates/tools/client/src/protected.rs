@@ -8,9 +8,9 @@ use std::path::{Path, PathBuf};
 
 use spanvm_control::key_file;
 
-use crate::StateFolder;
 use crate::machine::default_image;
 use crate::state::{Run, temporary_homes};
+use crate::{StateFolder, generation, witness};
 
 pub(crate) struct Protected {
     pub reserved: Vec<PathBuf>,
@@ -31,6 +31,7 @@ impl Protected {
         paths.reserved.extend((0..3).map(|stream| PathBuf::from(format!("/proc/self/fd/{stream}"))));
         // The folders of unnamed runs are there, and the list of the named ones.
         temporary_homes().for_each(|home| paths.add_secret(home));
+        paths.reserved.extend(witness::homes());
         paths
     }
 
@@ -42,6 +43,7 @@ impl Protected {
 
     pub fn with_run(mut self, state: &StateFolder, run: &Run) -> Self {
         self.reserved.extend(run.given.iter().cloned());
+        self.reserved.extend(run.disk.as_deref().map(generation::beside));
         self.add_secret(state.path().to_owned());
         self.with_keys(&run.keys)
     }

@@ -18,10 +18,10 @@ use rustix::pipe::{fcntl_getpipe_size, fcntl_setpipe_size};
 use serde::{Deserialize, Serialize};
 use spanvm_control::SHUTDOWN_SKEW;
 use spanvm_control::folder::{load_json, save_json_durably};
-use spanvm_job::{Job, JobError, if_present};
+use spanvm_job::{Job, JobError, if_present, wait_for_turn_at_terminal};
 
 use crate::outlet::this_boot;
-use crate::{Error, StateFolder, copied};
+use crate::{Error, StateFolder, copied, stdin_version};
 
 /// The file system of the pipes that have no name, from statfs(2).
 const PIPEFS_MAGIC: FsWord = 0x5049_5045;
@@ -97,7 +97,12 @@ pub(crate) fn check(state: &StateFolder, job: &Job, other: OtherStdin) -> Result
         _ if is_copy && matches!(source, Source::Pipe { .. }) => String::new(),
         Some(last) if taken == 0 && last.source.can_give_way_to(source) => return Ok(()),
         _ if may_be_cut => String::new(),
-        Some(last) if last.source == Source::Empty || last.source.is_continued_by(source) => return Ok(()),
+        Some(last)
+            if last.source == Source::Empty
+                || last.source.is_continued_by(source) && is_unchanged(state, source)? =>
+        {
+            return Ok(());
+        }
         // Format version 1 has no record of the source.
         None if taken == 0 => return Ok(()),
         Some(Record { source: Source::File { .. }, name, .. }) => {
@@ -121,6 +126,11 @@ pub(crate) fn is_end_in_doubt(state: &StateFolder) -> Result<bool, Error> {
     copied::is_in_doubt(&end_path(state)).map_err(Error::file("read", &state.streams()))
 }
 
+/// The offset in the job's input at which this client's source begins.
+pub(crate) fn source_offset(state: &StateFolder) -> Result<u64, Error> {
+    Ok(load(state)?.map_or(0, |record| record.offset))
+}
+
 impl Stdin {
     /// Records a stdin that has passed its [`check`]. A console has no job, and has had `typed` bytes. It takes any stdin.
     pub fn claim(
@@ -139,7 +149,10 @@ impl Stdin {
         let is_on_trial = job.is_some()
             && other == OtherStdin::Refuse
             && last.as_ref().is_some_and(|it| it.source.can_give_way_to(source));
-        let same = last.filter(|last| last.source.is_continued_by(source));
+        let same = match last.filter(|last| last.source.is_continued_by(source)) {
+            Some(_) if job.is_some() && other == OtherStdin::Take && !is_unchanged(state, source)? => None,
+            same => same,
+        };
         let is_same = same.is_some();
         let record = match same {
             Some(record) => record,
@@ -193,6 +206,7 @@ impl Stdin {
             self.save()?;
             copied::end_doubt(&self.end_path).map_err(Error::file("write", &self.path))?;
         }
+        wait_for_turn_at_terminal(self.file.as_fd());
         if self.file.is_terminal() && wait_for_a_byte(&self.file, None).map_err(JobError::Stdin)? {
             self.record.source = Source::Other;
             self.save()?;
@@ -201,6 +215,10 @@ impl Stdin {
     }
 
     fn save(&self) -> Result<(), Error> {
+        if matches!(self.record.source, Source::File { .. }) {
+            stdin_version::note(version_path(&self.path), &self.file)
+                .map_err(Error::file("write", &self.path))?;
+        }
         save_json_durably(&self.path, &self.record).map_err(Error::file("write", &self.path))
     }
 }
@@ -253,6 +271,15 @@ fn open() -> io::Result<File> {
 fn load(state: &StateFolder) -> Result<Option<Record>, Error> {
     let path = record_path(state);
     if_present(load_json(&path)).map_err(Error::file("read", &path))
+}
+
+fn is_unchanged(state: &StateFolder, source: Source) -> Result<bool, JobError> {
+    let is_same = |file| stdin_version::is_same(&version_path(&record_path(state)), &file);
+    Ok(!matches!(source, Source::File { .. }) || open().and_then(is_same).map_err(JobError::Stdin)?)
+}
+
+fn version_path(record: &Path) -> PathBuf {
+    record.with_file_name("stdin-version.json")
 }
 
 /// The name under which the input's end is put in doubt.

@@ -35,7 +35,7 @@ use crate::steps::Steps;
 use crate::terminal::{Escape, Keyboard};
 use crate::watch::events::{self, Event};
 use crate::watch::progress::{self, Step};
-use crate::{Error, StateFolder, copied, detach, say};
+use crate::{Error, StateFolder, copied, detach, read_ahead, say};
 
 const INTERVAL: Duration = Duration::from_millis(50);
 
@@ -57,6 +57,8 @@ pub(crate) struct Streams {
     job_input_committed: Mutex<Option<u64>>,
     /// What writes the job's stdin, if this client reads that.
     writer: OnceLock<Writer>,
+    /// Whether this client has begun to read the job's stdin.
+    reads_stdin: AtomicBool,
     has_run: AtomicBool,
     is_suspended: AtomicBool,
     notifier: Notifier,
@@ -110,6 +112,7 @@ impl Streams {
             earlier_input,
             job_input_committed,
             writer: OnceLock::new(),
+            reads_stdin: AtomicBool::new(false),
             has_run: AtomicBool::new(false),
             is_suspended: AtomicBool::new(false),
             notifier,
@@ -213,6 +216,18 @@ impl Streams {
         Err(Error::Suspended(self.state.lock().path().to_owned()))
     }
 
+    /// Gives back what the job has ended without reading, as far as it came from this client's stdin.
+    pub fn give_back_stdin(&self) {
+        let Some(job) = &self.job else { return };
+        let count = || {
+            let (unread, first) = (job.unread_stdin()?, stdin::source_offset(&self.state.lock())?);
+            Ok::<_, Error>(unread.end.saturating_sub(unread.start.max(first)))
+        };
+        read_ahead::give_back(|| {
+            if self.reads_stdin.load(Ordering::SeqCst) { count().map_err(say).unwrap_or(0) } else { 0 }
+        });
+    }
+
     /// Makes the input that has been read outlive a loss of power.
     pub fn sync_stdin(&self) -> Result<(), Error> {
         Ok(self.job.iter().try_for_each(Job::sync_stdin)?)
@@ -232,16 +247,19 @@ impl Streams {
 
     fn read_job_stdin(&self, job: &Job, stdin: Stdin) -> Result<(), Error> {
         let committed = self.earlier_input.wait()[StreamId::Stdio.index()];
+        let position = read_ahead::hold_position();
         let Some(taken) = job.unfinished_stdin() else { return Ok(()) };
         let steps = open_steps(&self.state.lock(), stdin.path())?;
         stdin.go_on(taken, committed)?;
         job.continue_stdin_from(committed)?;
+        self.reads_stdin.store(true, Ordering::SeqCst);
         // The input is in the folder by then, so a count that fails loses none.
         let on_input = || {
             let _ = steps.add(false);
             self.bell.ring()
         };
         job.siphon_stdin(io::stdin().as_fd(), on_input)?;
+        drop(position);
         let hold = self.writer.get().expect("stdin has been claimed").rest_of(SHUTDOWN_SKEW);
         if job.unfinished_stdin().is_some() && self.outlive_pipe(hold).is_ok() {
             job.close_stdin()?;

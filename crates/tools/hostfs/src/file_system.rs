@@ -23,6 +23,7 @@ use crate::error;
 use crate::ledger::{self, Refusal};
 use crate::nodes::TOP;
 use crate::shared_files::{SharedFiles, is_single};
+use crate::tree::NOWHERE;
 use crate::version::Version;
 
 /// How long the guest may rely on a name or an attribute. Opening a file always asks.
@@ -124,6 +125,7 @@ impl Request<'_> {
     fn open_folder(&self, node: u64) -> io::Result<u64> {
         let (path, inode) = self.files.find_folder(node)?;
         if node != TOP {
+            self.files.tree.check_listable(&path)?;
             let version = Version::of(&path, &self.files.tree.open(&path)?.metadata()?);
             let mut ledger = self.files.ledger.lock();
             if ledger.given(node).is_none() && version.number == node {
@@ -216,7 +218,8 @@ impl FileSystem for Request<'_> {
         };
         let (path, (target, leads_out)) = read().map_err(|reason| self.judge(thread, node, reason))?;
         if leads_out {
-            self.files.witness.handle_link_leading_out(&self.files.tree.host_path(&path), &target);
+            let on_host = target.strip_prefix(NOWHERE).unwrap_or(&target);
+            self.files.witness.handle_link_leading_out(&self.files.tree.host_path(&path), on_host);
         }
         Ok(target.into_os_string().into_vec())
     }

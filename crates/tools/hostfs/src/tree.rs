@@ -5,7 +5,7 @@
 
 use std::ffi::{OsStr, OsString};
 use std::os::fd::OwnedFd;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
@@ -15,6 +15,9 @@ use rustix::fs::{AtFlags, Mode, OFlags, StatxAttributes, StatxFlags, fstat, make
 use spanvm_job::{Place, if_present, open_resolved, resolve};
 
 use crate::error;
+
+/// A folder that no guest has.
+pub(crate) const NOWHERE: &str = "/proc/not-shared";
 
 /// A folder, and a place's name in it.
 type Anchor = (Arc<Dir>, PathBuf);
@@ -84,6 +87,12 @@ impl Tree {
         folder.read_dir(rest)?.map(|entry| Ok(entry?.file_name())).collect()
     }
 
+    /// A folder that may be read but not searched can be opened, and yet has no [`Tree::names`].
+    pub fn check_listable(&self, path: &Path) -> io::Result<()> {
+        let (folder, rest) = self.resolve(path)?;
+        folder.read_dir(rest).map(drop)
+    }
+
     /// It does not wait if a pipe has taken the file's place.
     pub fn open(&self, path: &Path) -> io::Result<File> {
         let (folder, rest) = self.resolve(path)?;
@@ -106,8 +115,12 @@ impl Tree {
         if end.is_none() && place.has_own_end(&link)? {
             return Ok((own_target, false));
         }
-        let target = end.and_then(|end| place.retarget(&link, &own_target, &end, &self.places));
-        Ok(target.map_or((own_target, true), |it| (it, false)))
+        match end.as_ref().map(|end| place.retarget(&link, &own_target, end, &self.places)) {
+            Some(Some(target)) => Ok((target, false)),
+            // Beside the share, the guest has other files than the host.
+            Some(None) if climbs_out(path, &own_target) => Ok((Path::new(NOWHERE).join(own_target), true)),
+            _ => Ok((own_target, true)),
+        }
     }
 
     /// The name by which the user knows it.
@@ -138,6 +151,17 @@ impl Tree {
         };
         Ok((folder, name.iter().chain(rest).collect()))
     }
+}
+
+/// Whether the relative target of the link at `path` leaves its share.
+fn climbs_out(path: &Path, target: &Path) -> bool {
+    let step = |depth: usize, step| match step {
+        Component::ParentDir => depth.checked_sub(1),
+        Component::Normal(_) => Some(depth + 1),
+        _ => Some(depth),
+    };
+    target.is_relative()
+        && target.components().try_fold(path.iter().count().saturating_sub(2), step).is_none()
 }
 
 /// A single file is reached through its folder. Nothing else in that folder has a path in the tree.

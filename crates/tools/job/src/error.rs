@@ -15,6 +15,8 @@ pub enum JobError {
     InputKind(PathBuf),
     #[error("{} needs a place of its own in the guest, which is not inside another's: write SOURCE:NAME", .0.display())]
     InputName(PathBuf),
+    #[error("{} ends in a mount option: leave that out, since a --share is always read-only, and an --in is a copy", .0.display())]
+    MountOption(PathBuf),
     #[error("{} holds spanvm's key or state, which no guest is given", .0.display())]
     InputSecret(PathBuf),
     #[error(

@@ -4,7 +4,7 @@ use std::fs::Metadata;
 use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
-use rustix::fs::{Timespec, Timestamps, UTIME_OMIT};
+use rustix::fs::{Timespec, Timestamps, UTIME_NOW};
 
 const NANOS_PER_SECOND: u64 = 1_000_000_000;
 
@@ -42,7 +42,8 @@ impl FileTime {
     /// What gives a file this modification time, and leaves its access time.
     pub fn timestamps(self) -> Timestamps {
         Timestamps {
-            last_access: Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT },
+            // Some FUSE file systems set neither time unless they are given both.
+            last_access: Timespec { tv_sec: 0, tv_nsec: UTIME_NOW },
             last_modification: Timespec { tv_sec: self.seconds, tv_nsec: self.nanos as i64 },
         }
     }

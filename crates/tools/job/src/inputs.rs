@@ -12,6 +12,7 @@ use std::io;
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
+use crate::paths::Trace;
 use crate::{JobError, Place, Remark, if_present};
 
 const GUEST_BLOCK_BYTES: u64 = 4096;
@@ -127,7 +128,8 @@ impl Walk<'_> {
             return Err(JobError::InputKind(end.unwrap_or(link.source)));
         }
         // The guest has devices and a /proc of its own.
-        let target = if own_target.starts_with("/proc")
+        let way = Trace::of(&link.source).map_err(unreadable)?;
+        let target = if way.links.iter().chain([&way.end]).any(|step| step.starts_with("/proc"))
             || kind.is_some_and(|kind| !kind.is_file() && !kind.is_dir())
             || is_container && tree.has_own_end(&link.source).map_err(unreadable)?
         {

@@ -11,6 +11,7 @@
 
 use std::fs;
 use std::io::{self, Read, Write};
+use std::ops::Range;
 use std::os::fd::BorrowedFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -76,6 +77,8 @@ struct State {
     /// Whether the next client may begin after the record that made the current file.
     replays_within_file: bool,
     stdin_acknowledged: u64,
+    /// How much of it the command has read, once the guest has told this client.
+    stdin_read: Option<u64>,
     changes: u64,
 }
 
@@ -161,6 +164,7 @@ impl Job {
             synced: 0,
             replays_within_file: true,
             stdin_acknowledged: 0,
+            stdin_read: None,
             changes: 0,
         };
         Ok(Self {
@@ -239,6 +243,12 @@ impl Job {
     /// How much standard input has been taken from its source, unless that has ended.
     pub fn unfinished_stdin(&self) -> Option<u64> {
         Some(self.progress()).filter(|it| !it.stdin_closed).map(|it| it.stdin_bytes)
+    }
+
+    /// The offsets of the standard input that was taken, and that the command ended without reading.
+    pub fn unread_stdin(&self) -> Result<Range<u64>, JobError> {
+        let taken = self.spool.len()?;
+        Ok(self.state.lock().stdin_read.unwrap_or(taken)..taken)
     }
 
     /// Makes the standard input that has been taken outlive a loss of power.
@@ -440,6 +450,7 @@ impl Job {
             }
             (Phase::Running, Kind::Exit, results) => {
                 results.into_iter().for_each(Results::unlock);
+                self.state.lock().stdin_read = record.number.checked_sub(1);
                 announced = Phase::Exited(match record.mode {
                     0 if self.has_undelivered_results() => OWN_ERROR,
                     status => status.try_into().unwrap_or(255),

@@ -58,6 +58,11 @@ impl Place {
         let unreadable = |source| JobError::Input { flag, path: word.to_owned(), source };
         let is_absent = if_present(word.symlink_metadata()).map_err(unreadable)?.is_none();
         let bytes = word.as_os_str().as_bytes();
+        if is_absent
+            && matches!(Vec::from_iter(bytes.split(|&byte| byte == b':'))[..], [_, [b'/', ..], b"ro" | b"rw"])
+        {
+            return Err(JobError::MountOption(word.to_owned()));
+        }
         let colon = bytes.iter().rposition(|&byte| byte == b':').filter(|_| is_absent);
         let path = |bytes| Path::new(OsStr::from_bytes(bytes));
         Ok(colon.map_or((word, None), |colon| (path(&bytes[..colon]), Some(path(&bytes[colon + 1..])))))

@@ -57,7 +57,8 @@ pub enum Kind {
     /// Both: `name` is complete, and any `data` is its modification time, as seconds and nanoseconds of 8 bytes each.
     /// Out: it is a file or a folder. A file has `mode`, and `number` is its [`digest`].
     Close,
-    /// Out: the command's status is `mode`, and its results have been sent and its disk synced.
+    /// Out: the command's status is `mode`, and its results have been sent and its disk synced. Unless `number` is 0, it is one
+    /// more than the bytes of stdin that the command has read.
     /// In: all of that has arrived, so power off.
     Exit,
     /// Out: the runner gave up, and `data` says why.

@@ -7,17 +7,17 @@
 //! Nor can a result mislead spanvm later: no link is made that leaves the folder, and [`Reserved`] names are kept.
 //!
 //! What was there before changes in one way only: a whole file or link is renamed over a file or link. Until then the new
-//! one is a *draft*, under a name that no result can have. A mode is given only to what has just been made. The guest
-//! closes a folder after its contents, and the folder is synced then.
+//! one is a *draft*, under a name that no result can have. A mode is given only to what has just been made, and has no
+//! right that the umask or the folder's default ACL would withhold. The guest closes a folder after its contents, and the folder is synced then.
 //!
 //! Anyone may remove or change a draft while no client is there, or from a machine that the lock does not reach. So a file is
 //! read once more when it is closed, and must have the guest's digest.
 
 use std::ffi::{OsStr, OsString};
-use std::fs::{File, Permissions, TryLockError};
+use std::fs::{File, TryLockError};
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{self, Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
@@ -25,8 +25,8 @@ use std::{fmt, io, thread};
 
 use parking_lot::Mutex;
 use rustix::fs::{
-    AtFlags, FileType, Mode, OFlags, futimens, mkdirat, openat, renameat, statat, symlinkat, unlinkat,
-    utimensat,
+    AtFlags, FileType, Mode, OFlags, fchmod, fstat, futimens, mkdirat, openat, renameat, statat, symlinkat,
+    unlinkat, utimensat,
 };
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
@@ -46,6 +46,8 @@ const DIVERTED: &str = ".from-guest";
 const OWN_PREFIX: &str = ".spanvm-";
 const DRAFT_GONE: &str = "what was written to it is gone, and `spanvm cp` fetches it again";
 
+/// A guest can make any number of links that are left out.
+const MOST_REMARKS: usize = 1000;
 /// A wait for the folder that is over sooner than this needs no explaining.
 const MOMENT: Duration = Duration::from_secs(3);
 
@@ -68,6 +70,8 @@ pub struct Results {
     origin: PathBuf,
     path: PathBuf,
     folder: File,
+    /// The rights that a new file can get there.
+    allowed: u32,
     reserved: Reserved,
     /// Whether the folder is an input or lies in one, whose files cannot be told from an earlier run's results.
     is_in_an_input: bool,
@@ -87,6 +91,7 @@ pub enum Remark {
     LinkDangles { link: PathBuf, target: PathBuf },
     SecretLeftOut { path: PathBuf },
     FolderBusy { path: PathBuf },
+    AndMore,
 }
 
 impl Destination {
@@ -107,11 +112,14 @@ impl Results {
             let folder = create_synced(path)?;
             // Asking is not enough: root is told yes even where nothing can be made, as in /proc.
             let probe = Entry { parent: folder, leaf: format!("{OWN_PREFIX}{}", std::process::id()).into() };
-            probe.make_file()?;
+            probe.begin_draft()?;
+            let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | CAREFULLY;
+            let allowed =
+                fstat(openat(&probe.parent, probe.draft(), flags, Mode::from_raw_mode(0o777))?)?.st_mode;
             probe.remove_draft()?;
-            open_folder(&probe.parent, ".".as_ref())
+            Ok((open_folder(&probe.parent, ".".as_ref())?, allowed))
         };
-        let folder = open().map_err(JobError::output(path))?;
+        let (folder, allowed) = open().map_err(JobError::output(path))?;
         let mut reserved = Reserved::default();
         // The user will look for the results by this path.
         reserved.add_links_to(destination.given.as_ref()).map_err(JobError::output(path))?;
@@ -124,6 +132,7 @@ impl Results {
             origin,
             path: path.to_owned(),
             folder,
+            allowed,
             reserved,
             is_in_an_input,
             exits,
@@ -246,7 +255,11 @@ impl Results {
         let close = || {
             let entry = self.entry(self.walk(&parents)?.0, leaf)?;
             let is_there = entry.is_folder()? || entry.open_draft(OFlags::RDONLY)?.is_some();
-            if is_there { entry.close(mode, None, Some(time)) } else { Err(io::Error::other(DRAFT_GONE)) }
+            if is_there {
+                entry.close(mode & self.allowed, None, Some(time))
+            } else {
+                Err(io::Error::other(DRAFT_GONE))
+            }
         };
         close().map_err(self.error_at(name))
     }
@@ -289,8 +302,11 @@ impl Results {
     }
 
     fn note_undelivered(&self, remark: Remark) {
-        self.undelivered.fetch_add(1, Ordering::Relaxed);
-        self.remarks.lock().push(remark);
+        match self.undelivered.fetch_add(1, Ordering::Relaxed) {
+            ..MOST_REMARKS => self.remarks.lock().push(remark),
+            MOST_REMARKS => self.remarks.lock().push(Remark::AndMore),
+            _ => {}
+        }
     }
 
     pub(crate) fn error_at(&self, name: &[u8]) -> impl Fn(io::Error) -> JobError {
@@ -314,7 +330,9 @@ impl Results {
             Kind::File => entry.make_file(),
             Kind::Link => self.make_link(&entry, &parent_path, parents.len(), record),
             Kind::Data => entry.write(record.number, record.data),
-            Kind::Close => entry.close(record.mode, Some(record.number), FileTime::decode(record.data)),
+            Kind::Close => {
+                entry.close(record.mode & self.allowed, Some(record.number), FileTime::decode(record.data))
+            }
             kind => unreachable!("{kind:?} is not about a result"),
         }
     }
@@ -356,9 +374,19 @@ impl Results {
     }
 }
 
+/// Its names may be a stranger's, so they are made safe for a terminal.
 impl fmt::Display for Remark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut words = String::new();
+        self.word(&mut words)?;
+        f.write_str(&printable(words.as_bytes()))
+    }
+}
+
+impl Remark {
+    fn word(&self, f: &mut impl fmt::Write) -> fmt::Result {
         match self {
+            Self::AndMore => write!(f, "more results are left out or renamed than can be named here"),
             Self::Diverted { name } => {
                 write!(
                     f,
@@ -440,10 +468,8 @@ struct Entry {
 impl Entry {
     /// A folder that is there already is used as it is.
     fn make_folder(&self, mode: u32) -> io::Result<()> {
-        let mode = usable(mode, 0o700);
-        match mkdirat(&self.parent, &self.leaf, Mode::from_raw_mode(mode.mode())) {
-            // The umask has had its say.
-            Ok(()) => open_folder(&self.parent, &self.leaf)?.set_permissions(mode),
+        match mkdirat(&self.parent, &self.leaf, usable(mode, 0o700)) {
+            Ok(()) => Ok(()),
             Err(Errno::EXIST) if self.is_folder()? => Ok(()),
             Err(Errno::EXIST) => {
                 Err(io::Error::other("the result is a folder, and a file or link is in its way"))
@@ -461,7 +487,12 @@ impl Entry {
         self.begin_draft()?;
         symlinkat(target, &self.parent, self.draft())?;
         if let Some(time) = time {
-            utimensat(&self.parent, self.draft(), &time.timestamps(), AtFlags::SYMLINK_NOFOLLOW)?;
+            unless_refused(utimensat(
+                &self.parent,
+                self.draft(),
+                &time.timestamps(),
+                AtFlags::SYMLINK_NOFOLLOW,
+            ))?;
         }
         self.adopt_draft()
     }
@@ -488,22 +519,28 @@ impl Entry {
                 digest.is_none() || file.metadata()?.is_dir() || Some(record::digest(file)?) == digest;
             if is_right { file.sync_all() } else { Err(io::Error::other(DRAFT_GONE)) }
         };
-        let set_time = |file: &File| time.map_or(Ok(()), |time| futimens(file, &time.timestamps()));
+        let set_time =
+            |file: &File| time.map_or(Ok(()), |time| unless_refused(futimens(file, &time.timestamps())));
         let Some(draft) = self.open_draft(OFlags::RDONLY)? else {
             let closed = self.open_closed()?;
-            // A folder that was there already may be another user's, and then only its owner can set its time.
             if closed.metadata()?.is_dir() {
-                set_time(&closed).or_else(|errno| if errno == Errno::PERM { Ok(()) } else { Err(errno) })?;
+                set_time(&closed)?;
             }
             return check(&closed);
         };
         set_time(&draft)?;
-        draft.set_permissions(usable(mode, 0o400))?;
+        unless_refused(fchmod(&draft, usable(mode & !self.closed_to()?, 0o400)))?;
         check(&draft)?;
         self.adopt_draft()?;
         // Another writer may have just begun the draft anew.
         let adopted = self.open(&self.leaf, OFlags::RDONLY)?;
         if adopted.metadata()?.ino() == draft.metadata()?.ino() { Ok(()) } else { check(&adopted) }
+    }
+
+    /// The rights of the group and of others, for each that has none at all to the file that is to be replaced.
+    fn closed_to(&self) -> io::Result<u32> {
+        let present = if_present(statat(&self.parent, &self.leaf, AtFlags::SYMLINK_NOFOLLOW))?;
+        Ok([0o070, 0o007].into_iter().filter(|class| present.is_some_and(|it| it.st_mode & class == 0)).sum())
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -569,6 +606,14 @@ impl Entry {
 }
 
 /// The guest is root and the user is not: set-id bits go, and the user keeps the `least` rights to the result.
-fn usable(mode: u32, least: u32) -> Permissions {
-    Permissions::from_mode(mode & 0o777 | least)
+fn usable(mode: u32, least: u32) -> Mode {
+    Mode::from_raw_mode(mode & 0o777 | least)
+}
+
+/// Only its owner can set a file's mode or time, and some file servers let nobody. The result is whole without them.
+fn unless_refused(change: Result<(), Errno>) -> Result<(), Errno> {
+    match change {
+        Err(Errno::PERM | Errno::OPNOTSUPP | Errno::NOSYS) => Ok(()),
+        change => change,
+    }
 }

@@ -6,9 +6,10 @@
 //! A kill can still cost those two a piece, so no later client goes on with them unless the user says so.
 
 use std::fs::{self, File};
-use std::io;
 use std::os::fd::BorrowedFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::time::Duration;
+use std::{io, thread};
 
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{
@@ -17,11 +18,14 @@ use rustix::fs::{
 use rustix::io::{Errno, pread, pwrite, read, retry_on_intr};
 use rustix::net::{RecvFlags, SocketType, recv, sockopt};
 use rustix::pipe::{SpliceFlags, splice};
+use rustix::process::getpgrp;
+use rustix::termios::tcgetpgrp;
 
 use crate::JobError;
 use crate::record::{Kind, Record};
 
 pub(crate) const PIECE_BYTES: usize = 64 << 10;
+const FOREGROUND_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Which side of a [`siphon`] has failed. Neither means that the input has ended.
 #[derive(Debug)]
@@ -58,10 +62,22 @@ impl Unreadable {
 
 /// Waits for bytes from `source`, and says how many there were. Zero means that it has ended.
 pub fn read_input(source: BorrowedFd, buffer: &mut [u8]) -> Result<usize, JobError> {
+    wait_for_turn_at_terminal(source);
     match patiently(source, || read(source, &mut *buffer)) {
         // `nohup` gives no input by opening `/dev/null` for writing.
         Err(Errno::BADF) if is_null(source) => Ok(0),
         outcome => outcome.map_err(|error| JobError::Stdin(error.into())),
+    }
+}
+
+/// What is typed while this process is in the background is not for it. Reading would stop it, though its command may want no input.
+pub fn wait_for_turn_at_terminal(source: BorrowedFd) {
+    while tcgetpgrp(source).is_ok() {
+        let _ = retry_on_intr(|| poll(&mut [PollFd::new(&source, PollFlags::IN)], None));
+        if !tcgetpgrp(source).is_ok_and(|foreground| foreground != getpgrp()) {
+            break;
+        }
+        thread::sleep(FOREGROUND_INTERVAL);
     }
 }
 

@@ -56,3 +56,14 @@ fn end_of_input_does_not_overtake_the_signal_of_an_exec() {
         exits 1 "$spanvm" exec --state state -- test -e whole; "$spanvm" stop --force --state state"#,
     );
 }
+
+#[test]
+fn file_is_left_where_the_command_stopped_reading_and_a_pipes_loss_is_told() {
+    check(
+        r#"seq 2000000 >list; { read skipped; "${run[@]}" -- sh -c 'read one; read two'; cat; } <list | cmp - <(seq 4 2000000)
+        printf 'a\nbc\n' | "${run[@]}" -- sh -c 'read one' 2>said; grep '^spanvm: 3 bytes' said
+        "${run[@]}" --detach -- sleep infinity
+        { "$spanvm" exec --state state -- sh -c 'read one'; cat; } <list | cmp - <(seq 2 2000000)
+        "$spanvm" stop --force --state state"#,
+    );
+}

@@ -204,3 +204,15 @@ fn name_in_a_folder_that_was_removed_is_absent() {
     let finished = run.finish(LIMIT);
     assert_eq!(finished.code, Some(0), "{finished}");
 }
+
+#[test]
+fn link_out_of_a_share_leads_to_no_other_input_of_that_name() {
+    let sandbox = Sandbox::new();
+    crate::on_host(
+        &sandbox,
+        "mkdir -p lab/reads; echo human >lab/ref.fa; echo mouse >ref.fa; ln -s ../ref.fa lab/reads",
+    );
+    let finished =
+        crate::exits(&sandbox, &mut script(&sandbox, "--share lab/reads --in ref.fa", "cat reads/ref.fa"), 1);
+    assert!(finished.stdout.is_empty() && finished.stderr.contains("leads to ../ref.fa"), "{finished}");
+}

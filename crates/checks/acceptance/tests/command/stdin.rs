@@ -83,3 +83,11 @@ fn file_that_a_shell_has_emptied_is_taken_although_resume_has_spoken_in_it() {
         "$spanvm" resume --state state </dev/null >>sum 2>said & let_go; grep 'goes on without' said; md5sum </dev/null | cmp - sum"#,
     );
 }
+
+#[test]
+fn file_with_other_bytes_is_refused_although_its_size_and_time_are_put_back() {
+    check(
+        "begin <input; kill_client; cp -p input copy
+        printf 7 1<>input; touch -r copy input; refused attach <input",
+    );
+}

@@ -8,6 +8,7 @@ use std::io::{self, IsTerminal, Write};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Sender};
 use std::{env, thread};
 
@@ -25,7 +26,10 @@ use crate::pipe_end::Writer;
 use crate::stopping::{ECHO, Insistence, signal_status};
 use crate::target::Target;
 use crate::terminal::{self, RawTerminal};
-use crate::{Error, Subject};
+use crate::{Error, Subject, read_ahead};
+
+/// How much has been taken from stdin.
+static TAKEN: AtomicU64 = AtomicU64::new(0);
 
 /// All that `spanvm exec` is given.
 #[derive(Clone, Debug)]
@@ -158,6 +162,9 @@ fn converse(target: &Target, request: &[u8], events: &Sender<Event>) -> Result<u
             Kind::Data if mode == u32::from(Stream::Stderr.port()) => stderr.pass(data),
             Kind::Data => stdout.pass(data),
             Kind::Exit => {
+                if let Some(read) = number.checked_sub(1) {
+                    read_ahead::give_back(|| TAKEN.load(Ordering::SeqCst).saturating_sub(read));
+                }
                 stdout.sync().and(stderr.sync()).map_err(Error::host("sync the command's output"))?;
                 return Ok(mode.try_into().unwrap_or(u8::MAX));
             }
@@ -208,7 +215,12 @@ impl Input {
     /// If the visit has ended, its reader says why.
     fn read_stdin(&self) -> Result<(), JobError> {
         let mut buffer = vec![0; MAX_DATA_BYTES];
-        while let count @ 1.. = read_input(io::stdin().as_fd(), &mut buffer)? {
+        let take = |buffer: &mut [u8]| {
+            let _position = read_ahead::hold_position();
+            read_input(io::stdin().as_fd(), buffer)
+                .inspect(|&count| _ = TAKEN.fetch_add(count as u64, Ordering::SeqCst))
+        };
+        while let count @ 1.. = take(&mut buffer)? {
             if self.send(Record { data: &buffer[..count], ..Record::new(Kind::Data) }).is_err() {
                 return Ok(());
             }
