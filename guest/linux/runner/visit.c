@@ -10,6 +10,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/file.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -53,15 +54,16 @@ static void open_pipes(int standard[3]) {
         ends[fd] = pipe[fd == 0];
         standard[fd] = pipe[fd != 0];
     }
+    begin_counting_input(standard[0], ends[0]);
 }
 
-// Input that nobody will read is dropped. The process ends when the visitor closes its side.
+// The process ends when the visitor closes its side.
 static void *pump_input(void *unused) {
     for (;;) {
         struct record record = receive_record();
         struct winsize size = window(record.header);
         if (record.header.kind == DATA) {
-            write_all(ends[0], record.data, record.header.data_bytes);
+            feed_input(ends[0], record.data, record.header.data_bytes);
         } else if (record.header.kind == RESIZE) {
             ioctl(ends[0], TIOCSWINSZ, &size);
         } else if (record.header.kind == END && isatty(ends[0])) {
@@ -175,6 +177,10 @@ static int serve(enum stage stage) {
         struct record record = receive_record();
         struct header header = record.header;
         switch (header.kind) {
+        case READY:
+            if (flock(open("/proc/self/exe", O_RDONLY | O_CLOEXEC), LOCK_SH) != 0)
+                fail("wait for", "the inputs");
+            return 0;
         case ARGUMENT:
             add_argument(&request, &record);
             break;
@@ -210,8 +216,9 @@ static int serve(enum stage stage) {
 void serve_visit(enum stage stage) {
     signal(SIGPIPE, SIG_IGN);
     use_socket(STDIN_FILENO);
-    send_record((struct header){.kind = READY, .mode = VERSION}, "", "");
-    send_record((struct header){.kind = EXIT, .mode = serve(stage)}, "", "");
+    send_record((struct header){.kind = READY, .mode = VERSION, .number = stage}, "", "");
+    int outcome = serve(stage);
+    send_record((struct header){.kind = EXIT, .mode = outcome, .number = end_counting_input()}, "", "");
     // Closing a socket that has unread input resets it, which could cut off the end of the output.
     shutdown(STDIN_FILENO, SHUT_WR);
     while (poll(&(struct pollfd){STDIN_FILENO, POLLRDHUP, 0}, 1, -1) < 0)
