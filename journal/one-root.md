@@ -22,7 +22,7 @@ Taking only the difference keeps what a shell drops or resets at its start, such
 [containers-and-images](containers-and-images.md) rejected umoci because it reads no Docker archive. But a layout that links to an archive's layers is four lines, so umoci now applies the layers of every saved image.
 That also mends a hard link into a lower layer, a folder that becomes a link, and a path through a lower layer's link.
 
-TIMES
+On two cores of a busy machine, `true` in an image of 115 MB, 40 compressed, took 14.3 s, against 9.0 at f15e914. In a tiny one it took 2.9 and 3.5 s, against 3.9 and 3.8, since the emulator is no longer unpacked.
 
 `open-container` stays in the image, beside the programs that it needs. The runner keeps `whiteouts.c`, since stored images of format 2 call it.
 

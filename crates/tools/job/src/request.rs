@@ -63,12 +63,10 @@ impl Request {
         self.container.as_deref().map(Place::of_container).transpose()
     }
 
-    /// The command as the runner is to start it. The user's variables are repeated, since they go over the container's.
+    /// The command as the runner is to start it.
     fn whole_command(&self) -> Result<Vec<OsString>, JobError> {
         let Some(container) = self.container_place()? else { return Ok(self.command.clone()) };
-        let variables = self.environment.iter().flat_map(|variable| ["--env".into(), variable.clone()]);
-        let start = ["/usr/bin/in-container".into()].into_iter().chain(variables);
-        Ok(start.chain([container.guest_path.into()]).chain(self.command.iter().cloned()).collect())
+        Ok([&["/usr/bin/in-container".into(), container.guest_path.into()], &self.command[..]].concat())
     }
 
     /// What is mounted, and where.

@@ -17,6 +17,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use crate::file_time::FileTime;
+use crate::place::JOB_PATH;
 use crate::record::{Kind, MAX_DATA_BYTES, MAX_NAME_BYTES, Record};
 use crate::{Ext4, Inode, InodeKind, JobError, Results, links, printable};
 
@@ -25,6 +26,9 @@ const MOST_DEPTH: usize = 128;
 const MOST_UNREAD: usize = 100_000;
 /// The sticky bit and no rights, as in `guest/linux/runner/record.h`.
 const MOUNT_POINT_MODE: u32 = 0o1000;
+/// It exists once a command has entered a container, as in `guest/linux/runner/container.h`.
+const ENTERED: &[u8] = b"/run/containers/entered";
+const IN_DOUBT: &str = "a link on the way to it may mean a container's file, and not the guest's";
 const SHARED: &str = "it was shared from the host, and is not on the disk";
 const LESSER: &str = "the disk has only a part of the file that it would replace, which is left as it is";
 
@@ -51,6 +55,9 @@ pub fn salvage(disk: &File, origin: &Path, results: &Results) -> Result<Vec<JobE
         return Err(unreadable(io::Error::other(SHARED)));
     }
     let inode = disk.find(path).map_err(unreadable)?;
+    if origin.starts_with(JOB_PATH) && may_mean_a_containers_file(disk, origin) {
+        return Err(unreadable(io::Error::other(IN_DOUBT)));
+    }
     let (folders, unread) = Default::default();
     let mut salvage = Salvage {
         disk,
@@ -71,6 +78,11 @@ pub fn salvage(disk: &File, origin: &Path, results: &Results) -> Result<Vec<JobE
     }
     results.apply(&Record::new(Kind::Close))?;
     Ok(salvage.unread)
+}
+
+/// Only these two folders are sure to have been the same in every container.
+fn may_mean_a_containers_file(disk: &Ext4, path: &Path) -> bool {
+    disk.find(ENTERED).is_ok() && disk.find_within(path.as_os_str().as_bytes(), &[b"job", b"tmp"]).is_err()
 }
 
 fn is_mount_point(inode: &Inode) -> bool {
@@ -131,7 +143,7 @@ impl Salvage<'_> {
         let end = find(&path).filter(|end| matches!(end.kind(), InodeKind::File | InodeKind::Folder));
         let stays =
             !self.is_in_copy && links::confine(OsStr::from_bytes(data).as_ref(), depth, top).is_some();
-        match end {
+        match end.filter(|_| stays || !may_mean_a_containers_file(self.disk, &path)) {
             Some(_) if stays => {
                 let FileTime { seconds, nanos } = link.modified;
                 let (number, mode) = (seconds as u64, nanos as u32);

@@ -100,10 +100,13 @@ fn result_at_the_containers_top_is_kept_with_the_disk() {
     let sandbox = prepare("");
     let job = "echo whole >/contigs";
     let shared = script(&sandbox, "--share box --out result", &format!("in-container box sh -c '{job}'"));
-    for (mut command, root) in [(run_in(&sandbox, "box --out result", job), "/container"), (shared, "/run/containers")] {
+    for (mut command, root) in
+        [(run_in(&sandbox, "box --out result", job), "/container"), (shared, "/run/containers")]
+    {
         let finished = succeed(&sandbox, &mut command);
         assert!(finished.stderr.contains("disk is kept"), "{finished}");
-        succeed(&sandbox, sandbox.spanvm("cp").args([root, "rescued"]));
+        // The container's links are left out.
+        exits(&sandbox, sandbox.spanvm("cp").args([root, "rescued"]), 125);
         assert_eq!(on_host(&sandbox, "find rescued -name contigs | xargs cat; rm -r rescued"), "whole\n");
     }
 }
@@ -145,9 +148,9 @@ fn export_that_ends_between_two_files_and_index_that_names_itself_are_refused() 
 fn link_that_a_container_would_follow_elsewhere_is_no_success() {
     let sandbox = prepare("echo own >box/etc/passwd");
     let link = |target| format!("echo whole >/tmp/a; in-container box sh -c :; ln -s {target} out/link");
-    succeed(&sandbox, &mut script(&sandbox, "--in box --out plain", &link("/tmp/a")));
+    succeed(&sandbox, &mut script(&sandbox, "--share box --out plain", &link("/tmp/a")));
     assert_eq!(on_host(&sandbox, "cat plain/link"), "whole\n");
-    exits(&sandbox, &mut script(&sandbox, "--in box --out result", &link("/etc/passwd")), 125);
+    exits(&sandbox, &mut script(&sandbox, "--share box --out result", &link("/etc/passwd")), 125);
     exits(&sandbox, sandbox.spanvm("cp").args(["out", "result"]), 125);
     assert!(!sandbox.path("result/link").exists());
 }
@@ -155,7 +158,10 @@ fn link_that_a_container_would_follow_elsewhere_is_no_success() {
 #[test]
 fn variables_reach_a_program_in_a_container_as_the_caller_has_them() {
     let sandbox = prepare(&format!("{APPTAINER}; cp /usr/bin/printenv box/bin"));
-    succeed(&sandbox, &mut script(&sandbox, "--detach --share box --env CHOSEN=job --env odd.name=1", "sleep 999"));
+    succeed(
+        &sandbox,
+        &mut script(&sandbox, "--detach --share box --env CHOSEN=job --env odd.name=1", "sleep 999"),
+    );
     let mut exec = sandbox.spanvm("exec");
     exec.args("--env OWN=visit --env IFS=x -- in-container box printenv OWN CHOSEN odd.name IFS".split(' '));
     assert_eq!(succeed(&sandbox, &mut exec).stdout, "visit\njob\n1\nx\n");
@@ -165,7 +171,8 @@ fn variables_reach_a_program_in_a_container_as_the_caller_has_them() {
 fn opening_a_container_is_no_work_that_keeps_the_disk() {
     let sandbox = prepare("tar -cf box.tar -C box .; touch a");
     for name in ["box", "box.tar"] {
-        let finished = succeed(&sandbox, &mut run_in(&sandbox, &format!("{name} --in a:/a --out result"), ":"));
+        let finished =
+            succeed(&sandbox, &mut run_in(&sandbox, &format!("{name} --in a:/a --out result"), ":"));
         assert!(!finished.stderr.contains("disk is kept"), "{finished}");
     }
 }

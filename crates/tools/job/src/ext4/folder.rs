@@ -14,7 +14,12 @@ const TAIL: [u8; HEADER_BYTES] = [0, 0, 0, 0, 12, 0, 0, 0xde];
 impl Ext4 {
     /// What is at an absolute path. Links are followed, within the disk.
     pub fn find(&self, path: &[u8]) -> io::Result<Inode> {
-        self.follow(self.inode(ROOT_INODE)?, path, &mut { MOST_LINKS })
+        self.follow(self.inode(ROOT_INODE)?, path, &mut { MOST_LINKS }, None)
+    }
+
+    /// The same, if the way there leads through no entry of the root but these `tops`.
+    pub fn find_within(&self, path: &[u8], tops: &[&[u8]]) -> io::Result<Inode> {
+        self.follow(self.inode(ROOT_INODE)?, path, &mut { MOST_LINKS }, Some(tops))
     }
 
     /// Each name in a folder but `.` and `..`, with its inode. An error costs one name, or the names in one block.
@@ -30,13 +35,22 @@ impl Ext4 {
         entries.filter(|entry| !matches!(entry, Ok((_, Ok(inode))) if inode.is_removed))
     }
 
-    fn follow(&self, start: Inode, path: &[u8], links_left: &mut usize) -> io::Result<Inode> {
+    fn follow(
+        &self,
+        start: Inode,
+        path: &[u8],
+        links_left: &mut usize,
+        tops: Option<&[&[u8]]>,
+    ) -> io::Result<Inode> {
         let mut place = if path.starts_with(b"/") { self.inode(ROOT_INODE)? } else { start };
         for name in path.split(|&byte| byte == b'/').filter(|name| !name.is_empty()) {
+            if place.number == ROOT_INODE && tops.is_some_and(|tops| !tops.contains(&name)) {
+                return Err(io::ErrorKind::NotFound.into());
+            }
             let next = self.look_up(&place, name)?;
             place = if next.kind() == InodeKind::Link {
                 *links_left = links_left.checked_sub(1).ok_or(damaged("its links have no end"))?;
-                self.follow(place, &self.link_target(&next)?, links_left)?
+                self.follow(place, &self.link_target(&next)?, links_left, tops)?
             } else {
                 next
             };
