@@ -175,6 +175,10 @@ impl Witness for Reporter {
         self.remark(link, Remark::LinkDangles { link: link.to_owned(), target: target.to_owned() });
     }
 
+    fn passes_errors(&self) -> bool {
+        !self.holds_errors()
+    }
+
     fn handle_failed_read(&self, path: &Path, reason: &io::Error) {
         let error = Error::shared_file(path, reason);
         if self.holds_errors() {

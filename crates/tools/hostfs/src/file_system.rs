@@ -81,7 +81,7 @@ impl Request<'_> {
     /// `None` if it is not shown.
     fn entry(&self, path: &Path) -> io::Result<Option<Entry>> {
         let Some(metadata) = self.files.tree.find(path)? else { return Ok(None) };
-        let version = Version::of(path, &metadata);
+        let version = self.files.version(path, &metadata)?;
         let inode = self.files.nodes.add(path, version.number)?;
         let (attr, attr_timeout) = attributes(inode, path, version);
         Ok(Some(Entry { inode, attr, attr_timeout, entry_timeout: VALIDITY, ..Entry::default() }))
@@ -103,12 +103,15 @@ impl Request<'_> {
     /// Returns its generation.
     fn open_file(&self, node: u64) -> io::Result<u64> {
         // This lets a share by itself move on. Any failure shows again below.
-        let _ = self.files.find(node);
+        let move_on = || _ = self.files.find(node);
+        move_on();
+        self.files.check_cached_bytes(node)?;
+        move_on();
         let (path, file, version) = self.files.open_file(node)?;
         // A file that is made as it is read, as in /proc, has no true size, and Linux would not even ask for its bytes.
         if version.bytes == 0
             && file.read_at(&mut [0], 0)? > 0
-            && Version::of(&path, &file.metadata()?) == version
+            && self.files.version(&path, &file.metadata()?)? == version
         {
             return Err(io::Error::other("it is longer than its size, so only a copy of it can be shared"));
         }
@@ -183,7 +186,8 @@ impl FileSystem for Request<'_> {
     }
 
     /// What has been opened keeps the attributes that it had, as it would on the host. Linux does not always say that it
-    /// asks for an open file, and asks in the middle of a read that reaches the end.
+    /// asks for an open file, and asks in the middle of a read that reaches the end. A file that has grown says so, or its old
+    /// end would pass for the true one.
     fn getattr(&self, thread: &Context, node: u64, handle: Option<u64>) -> io::Result<(stat64, Duration)> {
         if node == TOP {
             return Ok((plain_folder(TOP), VALIDITY));
@@ -192,10 +196,14 @@ impl FileSystem for Request<'_> {
         let found = self.files.find(node).or_else(|reason| {
             let ledger = self.files.ledger.lock();
             let (opened, is_whole) = (ledger.given(node).map(|given| given.version), ledger.is_whole());
+            let may_be_open = ledger.may_be_open(node);
             drop(ledger);
             let is_gone = matches!(reason.raw_os_error(), Some(libc::ESTALE | libc::ENOENT | libc::EACCES));
             match self.files.path(node).ok().zip(opened) {
-                Some(opened) if is_gone => Ok(opened),
+                Some((path, version)) if is_gone && (may_be_open || !is_single(&path, version)) => {
+                    let bytes = version.bytes.max(self.files.size_in_place(node).unwrap_or(0));
+                    Ok((path, Version { bytes, ..version }))
+                }
                 None if handle.is_none() && is_whole => Err(self.judge(thread, node, reason)),
                 _ => Err(self.fault(node, reason)),
             }

@@ -9,7 +9,7 @@
 //! this machine. A copy from a backup passes that test, so the guest's requests are counted too, and a gap among them shows
 //! that another ledger has been in use. Without a whole ledger, a node stands for its own version and no other.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::FileExt;
@@ -17,7 +17,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use crate::version::Version;
+use crate::version::{Version, vary};
 
 /// The unit of a digest.
 pub(crate) const BLOCK_BYTES: u64 = 1 << 20;
@@ -74,6 +74,22 @@ pub(crate) enum Entry {
         from: u64,
         to: u64,
     },
+    /// A node stands for the folder with this identity, at the path whose first node was `first`.
+    Folder {
+        first: u64,
+        node: u64,
+        identity: u64,
+    },
+    /// A node's file still had the bytes that were served. Once it is settled, any change will move its times.
+    Checked {
+        node: u64,
+        identity: u64,
+        is_settled: bool,
+    },
+    /// A file has changed, and kept the version that had this number.
+    Outdated {
+        number: u64,
+    },
 }
 
 /// A handle's file.
@@ -96,12 +112,18 @@ pub(crate) struct Given {
     pub digests: BTreeMap<u64, u64>,
     /// How often it has been replaced. The guest may have cached the bytes of an earlier generation.
     pub generation: u64,
+    /// As of its last [check](Entry::Checked).
+    pub identity: Option<u64>,
+    pub is_settled: bool,
 }
 
 #[derive(Default)]
 struct Contents {
     is_whole: bool,
     given: HashMap<u64, Given>,
+    /// By a path's first node: all its nodes, the latest last, each with its folder's identity.
+    folders: HashMap<u64, Vec<(u64, u64)>>,
+    outdated: HashSet<u64>,
     handles: HashMap<u64, Opening>,
     /// The latest handles that were closed, by the request that did so.
     released: BTreeMap<u64, (u64, Opening)>,
@@ -161,6 +183,18 @@ impl Ledger {
     /// The number of the version that a node stands for.
     pub fn number(&self, node: u64) -> u64 {
         self.given(node).map_or(node, |given| given.version.number)
+    }
+
+    /// The number that a version has now.
+    pub fn successor(&self, mut number: u64) -> u64 {
+        while self.contents.outdated.contains(&number) {
+            number = vary(number, 0);
+        }
+        number
+    }
+
+    pub fn folders(&self, first: u64) -> &[(u64, u64)] {
+        self.contents.folders.get(&first).map_or(&[], Vec::as_slice)
     }
 
     pub fn generation(&self, node: u64) -> u64 {
@@ -245,14 +279,32 @@ impl Contents {
     }
 
     fn apply(&mut self, entry: Entry) {
-        let afresh = |version, generation| Given { version, digests: BTreeMap::new(), generation };
+        let afresh = |version, generation| Given {
+            version,
+            digests: BTreeMap::new(),
+            generation,
+            identity: None,
+            is_settled: false,
+        };
         match entry {
             Entry::Began(_) | Entry::Sealed => {}
             Entry::Mounted => self.is_whole = true,
             Entry::Missed => self.is_whole = false,
             Entry::StandsFor { node, version } => {
-                self.given.entry(node).or_insert(afresh(version, 0)).version = version;
+                let given = self.given.entry(node).or_insert(afresh(version, 0));
+                (given.version, given.is_settled) = (version, false);
             }
+            Entry::Folder { first, node, identity } => {
+                let known = self.folders.entry(first).or_default();
+                known.retain(|it| it.0 != node);
+                known.push((node, identity));
+            }
+            Entry::Checked { node, identity, is_settled } => {
+                self.given
+                    .entry(node)
+                    .and_modify(|it| (it.identity, it.is_settled) = (Some(identity), is_settled));
+            }
+            Entry::Outdated { number } => _ = self.outdated.insert(number),
             Entry::Replaced { node, version } => {
                 let generation = self.given.get(&node).map_or(0, |given| given.generation);
                 self.given.insert(node, afresh(version, generation + 1));

@@ -7,6 +7,7 @@
 //! The guest is hostile. Nothing here can write to a shared file, and every path is resolved beneath its share.
 
 mod file_system;
+mod identity;
 mod ledger;
 mod nodes;
 mod shared_files;
@@ -44,6 +45,8 @@ pub trait Witness: Send + Sync + 'static {
     fn handle_link_leading_out(&self, link: &Path, target: &Path);
     /// A request has failed for a reason that is no true answer about the file. The reply, which follows this call, is an error.
     fn handle_failed_read(&self, path: &Path, error: &io::Error);
+    /// Whether the user has said that the job is to go on with whatever is there.
+    fn passes_errors(&self) -> bool;
 }
 
 /// The server of all of a guest's shares. Its top folder has an entry for each, named by its position.

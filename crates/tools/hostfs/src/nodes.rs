@@ -61,6 +61,16 @@ impl Nodes {
         known().or_else(after_search).ok_or(error(libc::ESTALE))
     }
 
+    /// The known paths below a folder, each with its nodes.
+    pub fn below(&self, folder: &Path) -> HashMap<PathBuf, Vec<u64>> {
+        let mut below = HashMap::<_, Vec<_>>::new();
+        for (&node, path) in self.paths.lock().iter().filter(|it| it.1.starts_with(folder) && it.1 != folder)
+        {
+            below.entry(path.clone()).or_default().push(node);
+        }
+        below
+    }
+
     fn add_all(&self, tree: &Tree) {
         let mut folders = vec![PathBuf::new()];
         while let Some(folder) = folders.pop() {

@@ -1,6 +1,6 @@
 //! The host's files by node. Whatever is done with a node first checks that the file is the version that it stands for.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ffi::OsString;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
@@ -56,7 +56,7 @@ impl SharedFiles {
     /// A stale node makes Linux look its name up again. It cannot do so for a share by itself, which moves on instead.
     pub fn find(&self, node: u64) -> io::Result<(PathBuf, Version)> {
         let path = self.path(node)?;
-        let version = Version::of(&path, &self.tree.metadata(&path)?);
+        let version = self.version(&path, &self.tree.metadata(&path)?)?;
         let mut ledger = self.ledger.lock();
         if ledger.number(node) != version.number {
             if !is_single(&path, version) || ledger.may_be_open(node) {
@@ -74,7 +74,7 @@ impl SharedFiles {
         }
         let path = self.path(node)?;
         let metadata = self.tree.metadata(&path)?;
-        match Version::of(&path, &metadata) {
+        match self.version(&path, &metadata)? {
             version if version.number != node => Err(error(libc::ESTALE)),
             version if !version.is_folder() => Err(error(libc::ENOTDIR)),
             _ => {
@@ -118,18 +118,15 @@ impl SharedFiles {
             version => return Err(error(if version.number == node { libc::EINVAL } else { libc::ESTALE })),
         }
         let file = self.tree.open(&path)?;
-        let version = Version::of(&path, &file.metadata()?);
+        let version = self.version(&path, &file.metadata()?)?;
         let mut ledger = self.ledger.lock();
         match ledger.given(node) {
             Some(given) if given.version.number == version.number => return Ok((path, file, version)),
             None if version.number == node => {}
-            Some(given) if ledger.is_whole() && given.version.resembles(version) => {
-                for (&block, &digest) in &given.digests {
-                    if xxh3_64(&read_up_to(&file, version, block * BLOCK_BYTES, BLOCK_BYTES)?) != digest {
-                        return Err(error(libc::ESTALE));
-                    }
-                }
-            }
+            Some(given)
+                if ledger.is_whole()
+                    && given.version.resembles(version)
+                    && has_digests(&file, version, &given.digests)? => {}
             _ => return Err(error(libc::ESTALE)),
         }
         ledger.record(Entry::StandsFor { node, version })?;
@@ -141,7 +138,7 @@ impl SharedFiles {
         for _ in 0..READ_TRIES {
             let (path, file, version) = self.open_file(node)?;
             let outcome = self.read_with_digests(node, &file, version, offset, size);
-            let is_unchanged = Version::of(&path, &file.metadata()?) == version;
+            let is_unchanged = self.version(&path, &file.metadata()?)? == version;
             let mut ledger = self.ledger.lock();
             if is_unchanged && ledger.number(node) == version.number {
                 let (bytes, entries) = outcome?;
@@ -200,6 +197,16 @@ impl SharedFiles {
 /// Whether it is a file that is a share by itself. The guest mounts its node, and keeps that one for good.
 pub(crate) fn is_single(path: &Path, version: Version) -> bool {
     version.is_file() && path.iter().count() == 1
+}
+
+/// Whether a file's blocks have these digests.
+pub(crate) fn has_digests(file: &File, version: Version, digests: &BTreeMap<u64, u64>) -> io::Result<bool> {
+    for (&block, &digest) in digests {
+        if xxh3_64(&read_up_to(file, version, block * BLOCK_BYTES, BLOCK_BYTES)?) != digest {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 fn read_up_to(file: &File, version: Version, offset: u64, most_bytes: u64) -> io::Result<Vec<u8>> {

@@ -6,6 +6,7 @@
 
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
 use cap_std::fs::{Metadata, MetadataExt};
 use serde::{Deserialize, Serialize};
@@ -15,11 +16,22 @@ use crate::nodes::TOP;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Version {
-    /// The node that a lookup gives. A folder's follows from its path alone.
+    /// The node that a lookup gives, unless [another](crate::identity) has taken its place. A folder's follows from its path alone.
     pub number: u64,
     pub bytes: u64,
     pub modified: (i64, i64),
     pub mode: u32,
+}
+
+/// What tells a file or a folder from another, whatever is written to it. An inode alone is soon used again.
+pub(crate) fn identity_of(it: &Metadata) -> u64 {
+    let born = it.created().ok().and_then(|time| time.into_std().duration_since(UNIX_EPOCH).ok());
+    vary(it.ino(), born.unwrap_or_default().as_nanos() as u64)
+}
+
+/// Another number that can be a node's.
+pub(crate) fn vary(number: u64, seed: u64) -> u64 {
+    xxh3_64_with_seed(&number.to_le_bytes(), seed).max(TOP + 1)
 }
 
 impl Version {

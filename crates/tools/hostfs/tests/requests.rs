@@ -29,6 +29,10 @@ struct Faults(Arc<AtomicU32>);
 impl Witness for Faults {
     fn handle_link_leading_out(&self, _: &Path, _: &Path) {}
 
+    fn passes_errors(&self) -> bool {
+        false
+    }
+
     fn handle_failed_read(&self, _: &Path, _: &io::Error) {
         self.0.fetch_add(1, Ordering::Relaxed);
     }
@@ -264,7 +268,7 @@ fn share_by_itself_moves_on_once_nobody_has_it_open() {
     let old = guest.open(Opcode::Open, node).unwrap();
     fs::write(root.path().join("single"), "a longer one").unwrap();
     let guest = Guest::new(&root);
-    assert_eq!((guest.size(node), guest.open(Opcode::Open, node)), (Ok(6), Err(libc::ESTALE)));
+    assert_eq!((guest.size(node), guest.open(Opcode::Open, node)), (Ok(12), Err(libc::ESTALE)));
     assert_eq!((guest.open(Opcode::Open, node), guest.faults()), (Err(libc::ESTALE), 1));
     guest.release(node, old);
     assert_eq!(guest.size(node), Ok(12));
