@@ -45,3 +45,11 @@ P171 to P173 are new. The words of the others stand, with a note on P4, P7, P8, 
 
 Of `prove`, only 25 spoiled records were tried, made from these runs and not from its own seed. The judge caught 22. The other three are planted at fixed moments, which in this `default` fell in a client's
 absence and in a real hold. The tenth check's judge misses them there too, and both catch them in the record of `spread`.
+
+## Two scenarios that a later review mended
+
+That review ran at 5f01056, and had read the code. No limit was changed.
+
+- **`loans` lent no hart.** Its threads fight at every step, and a hart is lent only after a quiet run. They now work alone between their steps, on a sum that they check, and each fault waits for a new loan.
+  Three seeds passed, and the two that were counted had about 3,000 loans each. A planted slip was caught. `slow-freezes` keeps the old load, with the same faults.
+- **`slow-unheld` broke P4 and P170 by asking to.** A run with `--unprotected-output` is now no evidence for or against those, or P138. The same record without that flag still breaks both, and `slow` has its faults with default settings.
