@@ -26,4 +26,5 @@ A pipe that had closed before the guest was loaded, as that of `echo` or a here-
 
 - A writer that is killed alone has ended, as it has for a local command. `set -o pipefail` shows that.
 - So has one that dies over 10 s before the client's signal, or over 2 s before a SIGKILL.
+- So has one that dies after the client has left, if the next client is given the same pipe.
 - A job that finishes before any signal comes has succeeded, as it would locally.

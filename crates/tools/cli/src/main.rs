@@ -1,6 +1,7 @@
 //! The `spanvm` command. Each error of its own is one line on stderr, and exit status 125.
 
 mod arguments;
+mod closed_stdout;
 mod cluster_file;
 mod command_line;
 mod examples;

@@ -67,3 +67,10 @@ fn file_is_left_where_the_command_stopped_reading_and_a_pipes_loss_is_told() {
         "$spanvm" stop --force --state state"#,
     );
 }
+
+#[test]
+fn output_waits_in_the_guest_if_stdout_is_closed() {
+    check(
+        r#"exits 125 "${run[@]}" -- echo answer </dev/null >&-; [ "$("$spanvm" attach --state state)" = answer ]"#,
+    );
+}
