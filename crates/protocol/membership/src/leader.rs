@@ -84,8 +84,7 @@ impl Leader {
         }
 
         let view = ledger(log).view.clone();
-        let Some(suspects) = suspects(ledger(log), detector).filter(|it| ledger(log).can_spare(it.nodes()))
-        else {
+        let Some(suspects) = suspects(ledger(log), detector).filter(|it| log.can_spare(it.nodes())) else {
             self.call = None;
             return;
         };
@@ -118,14 +117,16 @@ impl Leader {
         let followers: BTreeSet<NodeId> = ledger(log).followers().map(|member| member.id).collect();
         let voters: BTreeSet<NodeId> = log.voters().collect();
         let listed: BTreeSet<NodeId> = log.voters().chain(log.learners()).collect();
-        self.voters_are_right = voters == wanted.iter().copied().collect();
+        let must_hand_over =
+            log.leader().is_some_and(|me| !wanted.contains(&me) || ledger(log).planner.leaving == Some(me));
+        self.voters_are_right = voters == wanted.iter().copied().collect() && !must_hand_over;
         self.roles_are_right = self.voters_are_right && listed == followers;
 
         if let Some(&node) = listed.difference(&followers).next() {
             log.propose_role(node, Role::Out);
         } else if let Some(&node) = wanted.iter().find(|node| !voters.contains(node)) {
             log.propose_role(node, Role::Voter);
-        } else if log.leader().is_some_and(|me| !wanted.contains(&me)) {
+        } else if must_hand_over {
             if !self.has_trouble {
                 log.hand_over(wanted[0]);
             }

@@ -91,6 +91,12 @@ impl Log {
         self.raft.store().state.conf_state.voters.iter().map(|&id| NodeId(id as u32))
     }
 
+    /// Whether both the guest and the log can go on without some members. The log needs a majority of its voters.
+    pub fn can_spare(&self, lost: &[NodeId]) -> bool {
+        2 * self.voters().filter(|voter| lost.contains(voter)).count() < self.voters().count()
+            && self.ledger().is_some_and(|ledger| ledger.can_spare(lost))
+    }
+
     pub fn learners(&self) -> impl Iterator<Item = NodeId> {
         self.raft.store().state.conf_state.learners.iter().map(|&id| NodeId(id as u32))
     }

@@ -141,11 +141,8 @@ impl Membership {
         }
     }
 
-    /// The log could not record the eviction of half of its voters.
     fn can_spare(&self, silent: &[NodeId]) -> bool {
-        let voters = || self.log.iter().flat_map(Log::voters);
-        let has_majority = 2 * voters().filter(|voter| silent.contains(voter)).count() < voters().count();
-        self.ledger().is_some_and(|ledger| ledger.can_spare(silent) && has_majority)
+        self.log.as_ref().is_some_and(|log| log.can_spare(silent))
     }
 
     fn state(&self, is_frozen: bool, silent: &[NodeId]) -> State {

@@ -143,11 +143,14 @@ impl Ledger {
         }
     }
 
-    /// The members that should vote: the oldest three or five that are staying.
+    /// The members that should vote: the oldest three or five, with one that is being drained last.
+    ///
+    /// Their number goes by the view alone. A drain can be asked for while members are dead, and must not cost the rest their majority.
     pub fn voters(&self) -> Vec<NodeId> {
-        let mut staying = ids(&self.planner.staying(&self.view));
-        staying.truncate(if staying.len() >= MAX_VOTERS { MAX_VOTERS } else { MIN_PROTECTED_MEMBERS });
-        staying
+        let mut voters = ids(&self.view.members);
+        voters.sort_by_key(|&node| Some(node) == self.planner.leaving);
+        voters.truncate(if voters.len() >= MAX_VOTERS { MAX_VOTERS } else { MIN_PROTECTED_MEMBERS });
+        voters
     }
 
     fn commit(&mut self, epoch: Epoch, staged: Staged, changes: &mut Vec<Change>) {
