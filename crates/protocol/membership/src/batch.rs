@@ -6,9 +6,10 @@
 use std::collections::BTreeSet;
 use std::iter::successors;
 
-use spanvm_units::{Load, Member, NodeId, Room, SlabId, Stripe, StripeId, View};
+use spanvm_units::{Load, MIN_PROTECTED_MEMBERS, Member, NodeId, Room, SlabId, Stripe, StripeId, View};
 
 use crate::fit::has_room_for;
+use crate::margin::{margin_of, margin_with};
 use crate::stripes::{Striper, leaves_ample_room};
 
 /// One step towards a layout. If every slab has a stripe before it, so it has after.
@@ -21,6 +22,8 @@ pub(crate) struct Batch {
     pub next_stripe: StripeId,
     /// Whether it stops short of the layout, for lack of room.
     pub is_partial: bool,
+    /// The [margin](crate::margin) that it had to keep.
+    pub least_margin: usize,
 }
 
 impl Batch {
@@ -40,11 +43,14 @@ impl Batch {
         homes: &[NodeId],
         next_stripe: StripeId,
     ) -> Self {
-        let fits = |batch: &Self| has_room_for(view, &batch.added);
+        let least_margin = least_margin(view, staying, homes, parities);
+        let fits = |batch: &Self| {
+            margin_with(view, &batch.stripes, &[]) >= least_margin && has_room_for(view, &batch.added)
+        };
         let all =
             |may_restripe| Self::new(view, staying, homes.to_vec(), next_stripe, parities, may_restripe);
         if let Some(batch) = [true, false].into_iter().map(all).find(fits) {
-            return batch;
+            return Self { least_margin, ..batch };
         }
         let moving = Vec::from_iter((0..homes.len()).filter(|&slab| homes[slab] != view.homes[slab]));
         let counts = successors(Some(moving.len()), |&count| (count > 0).then_some(count / 2));
@@ -54,10 +60,13 @@ impl Batch {
             next
         });
         // Small batches make narrow stripes, and so more parity. Evening the load is not worth that.
-        let is_needed = staying.len() < view.members.len() || !view.covers_all(&view.stripes);
         let spare_before = least_spare(view, &view.homes, &view.stripes);
-        let helps =
-            |batch: &Self| is_needed || least_spare(view, &batch.homes, &batch.stripes) >= spare_before;
+        // A step of a drain may give the leaver parity, so it must move a slab, or the steps might never end.
+        let helps = |batch: &Self| match staying.len() < view.members.len() {
+            _ if !view.covers_all(&view.stripes) => true,
+            true => batch.homes != view.homes,
+            false => least_spare(view, &batch.homes, &batch.stripes) >= spare_before,
+        };
         let covered =
             steps.clone().map(|next| Self::new(view, &view.members, next, next_stripe, parities, false));
         // Parity that leaves a slab out protects nothing, so it may make way for a layout in which all of it fits.
@@ -65,7 +74,7 @@ impl Batch {
         let bare = steps.filter(|_| may_strip).map(|next| Self::of(view, next, Vec::new(), next_stripe));
         let batch = covered.filter(helps).chain(bare).find(fits);
         let nothing = || Self::of(view, view.homes.clone(), view.stripes.clone(), next_stripe);
-        Self { is_partial: true, ..batch.unwrap_or_else(nothing) }
+        Self { is_partial: true, least_margin, ..batch.unwrap_or_else(nothing) }
     }
 
     /// The move to `homes`, after which only `holders` have parity.
@@ -97,8 +106,21 @@ impl Batch {
             });
             next_stripe = next_stripe.next();
         }
-        Self { homes, stripes, added, next_stripe, is_partial: false }
+        Self { homes, stripes, added, next_stripe, is_partial: false, least_margin: 0 }
     }
+}
+
+/// The margin that a step must keep: all that there is, unless the members that stay after a drain can have only fewer `parities`.
+fn least_margin(view: &View, staying: &[Member], homes: &[NodeId], parities: usize) -> usize {
+    let possible = if staying.len() == MIN_PROTECTED_MEMBERS {
+        // Three survive only one loss, and a slab that moves among them leaves only one free for its parity.
+        1
+    } else if staying.len() < view.members.len() {
+        Striper::new(view.shape, staying, homes, homes).with_at_most(parities).parities()
+    } else {
+        usize::MAX
+    };
+    margin_of(view).min(possible)
 }
 
 /// Keeps the stripes that still hold after the move, and makes new ones for all other slabs.

@@ -3,7 +3,7 @@
 //! Only what the lost member held moves. Each of its slabs goes to the holder of its parity, and takes the
 //! parity's place there, so the survivors resume at once. A move that was being prepared is given up. New parity is
 //! made only if all of it fits, since a part would protect nothing. A parity that a degraded stripe can spare protects
-//! the guest until then, unless the new parity needs its room.
+//! the guest until then.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,6 +12,7 @@ use spanvm_units::{Inheritance, Member, NodeId, SlabId, Stripe, View};
 use crate::assign::ids;
 use crate::fit::has_room_for;
 use crate::hub;
+use crate::margin::drop_useless_parity;
 use crate::planner::Planner;
 use crate::stripes::Striper;
 
@@ -45,11 +46,8 @@ impl Planner {
             striper.with_at_most(parities).cover(uncovered.clone(), &view.stripes, &mut self.next_stripe)
         };
         let choices = Vec::from_iter((1..=view.shape.tolerance.losses()).rev().map(&mut cover));
-        let without_degraded = View { degraded: Vec::new(), ..view.clone() };
-        if let Some(fresh) = choices.iter().find(|fresh| has_room_for(view, fresh)) {
-            view.stripes.extend_from_slice(fresh);
-        } else if let Some(fresh) = choices.iter().find(|fresh| has_room_for(&without_degraded, fresh)) {
-            *view = without_degraded;
+        let fitting = |view: &View| choices.iter().find(|fresh| has_room_for(view, fresh));
+        if let Some(fresh) = fitting(view).or_else(|| drop_useless_parity(view).then(|| fitting(view))?) {
             view.stripes.extend_from_slice(fresh);
         }
     }

@@ -19,6 +19,7 @@ mod hub;
 mod leader;
 mod ledger;
 mod log;
+mod margin;
 mod membership;
 mod message;
 mod placement;

@@ -14,6 +14,7 @@ use crate::assign::{ids, ring, spread};
 use crate::batch::{Batch, all_slabs};
 use crate::fit::{DoesNotFit, check_fit};
 use crate::hub;
+use crate::margin::{drop_useless_parity, margin_of};
 use crate::replicas::passed_over;
 use crate::stripes::Striper;
 
@@ -43,6 +44,8 @@ pub(crate) struct Move {
     homes: Vec<NodeId>,
     hosts: Vec<NodeId>,
     stripes: BTreeSet<StripeId>,
+    /// The [margin](crate::margin) that the switch may go down to.
+    least_margin: usize,
 }
 
 impl Planner {
@@ -74,10 +77,9 @@ impl Planner {
         if staying.len() < MIN_PROTECTED_MEMBERS {
             return None;
         }
-        // Degraded stripes protect the guest while others are filled, unless those need their room.
-        let prepared = self.prepare(&view, &staying).or_else(|| {
-            (!std::mem::take(&mut view.degraded).is_empty()).then(|| self.prepare(&view, &staying))?
-        });
+        let prepared = self
+            .prepare(&view, &staying)
+            .or_else(|| drop_useless_parity(&mut view).then(|| self.prepare(&view, &staying))?);
         if prepared.is_some() {
             return prepared;
         }
@@ -131,7 +133,7 @@ impl Planner {
         let nodes = ids(staying);
         let (homes, hosts) = self.targets(view, staying);
         let first_new_stripe = self.next_stripe;
-        let Batch { homes, stripes, added, next_stripe, is_partial } =
+        let Batch { homes, stripes, added, next_stripe, is_partial, least_margin } =
             Batch::towards(view, staying, &homes, first_new_stripe);
         let lacks_parity =
             stripes.iter().any(|stripe| stripe.holders().count() < view.shape.tolerance.losses());
@@ -144,7 +146,7 @@ impl Planner {
             return None;
         }
         let stripes = stripes.iter().map(|stripe| stripe.id).collect();
-        self.moving = Some(Move { first_new_stripe, homes, hosts, stripes });
+        self.moving = Some(Move { first_new_stripe, homes, hosts, stripes, least_margin });
         Some(next)
     }
 
@@ -162,18 +164,25 @@ impl Planner {
 }
 
 impl Move {
+    /// The move is given up instead if a disk has lost some of its new parity, and the old is better.
     fn switch(self, mut view: View) -> View {
         let (kept, spent): (Vec<Stripe>, Vec<Stripe>) =
-            view.stripes.drain(..).partition(|stripe| self.stripes.contains(&stripe.id));
+            view.stripes.iter().cloned().partition(|stripe| self.stripes.contains(&stripe.id));
         let mirrors =
             spent.iter().filter(|stripe| stripe.id >= self.first_new_stripe).flat_map(Stripe::parities);
-        View {
+        let switched = View {
             inheritances: mirrors.map(|from| Inheritance { slab: from.slabs[0], from }).collect(),
+            degraded: if self.homes == view.homes && !view.covers_all(&kept) {
+                view.degraded.clone()
+            } else {
+                Vec::new()
+            },
             stripes: kept,
-            degraded: Vec::new(),
             homes: self.homes,
             hosts: self.hosts,
-            ..view
-        }
+            ..view.clone()
+        };
+        view.stripes.retain(|stripe| stripe.id < self.first_new_stripe);
+        if margin_of(&switched) >= self.least_margin.min(margin_of(&view)) { switched } else { view }
     }
 }

@@ -5,7 +5,7 @@
 //! Stripes are as wide as they may be, unless narrower ones leave every node half of its budget.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use spanvm_units::{
     Code, Load, MAX_STRIPE_WIDTH, MIN_MEMBERS_FOR_TWO_LOSSES, MIN_PROTECTED_MEMBERS, Member, NodeId, Room,
@@ -63,23 +63,25 @@ impl<'a> Striper<'a> {
         next_id: &mut StripeId,
     ) -> Vec<Stripe> {
         let mut columns = self.columns(slabs, kept);
-        let parities = self.parities();
-        let width = self.width(&columns, parities);
+        let seconds = self.second_holders();
+        let width = self.width(&columns, 1 + usize::from(!seconds.is_empty()));
         let mut stripes = Vec::new();
         while columns.iter().any(|column| !column.uncovered.is_empty()) {
-            let (slabs, mut taken) = self.take_slabs(&mut columns, width, parities);
-            let holder = self.take_holder(&mut columns, &taken, Code::Xor, slabs[0]);
+            let (slabs, mut taken) = self.take_slabs(&mut columns, width, &seconds);
+            let leaves_second = |node| seconds.iter().any(|it| *it != node && !taken.contains(it));
+            let holder = self.take_holder(&mut columns, &taken, Code::Xor, slabs[0], leaves_second);
+            let has_second = leaves_second(holder);
             taken.push(holder);
-            let has_second = parities == 2 && self.members.iter().any(|member| !taken.contains(&member.id));
-            let second_holder =
-                has_second.then(|| self.take_holder(&mut columns, &taken, Code::Weighted, slabs[0]));
+            let second_holder = has_second.then(|| {
+                self.take_holder(&mut columns, &taken, Code::Weighted, slabs[0], |it| seconds.contains(&it))
+            });
             stripes.push(Stripe { id: *next_id, slabs, holder, second_holder, seeded: false });
             *next_id = next_id.next();
         }
         if self.shape.tolerance.logs_parity() {
             let loads =
                 columns.iter().map(|column| (column.member.id, -column.load.spare_on(&column.member)));
-            even_out_frames(&mut stripes, loads.collect(), self.shape.slab_pages.into());
+            even_out_frames(&mut stripes, loads.collect(), self.shape.slab_pages.into(), &seconds);
         }
         stripes
     }
@@ -99,11 +101,16 @@ impl<'a> Striper<'a> {
         self.members.iter().map(column).collect()
     }
 
-    /// How many parities new stripes get: two if the guest has two, and every member has room for its share of them.
+    /// How many parities new stripes get.
+    pub fn parities(&self) -> usize {
+        1 + usize::from(!self.second_holders().is_empty())
+    }
+
+    /// The members that share the second parity of new stripes, if those get one. A folder that lacks the room is passed over.
     ///
     /// One on disk makes stripes narrower, and so the other larger. Among three or four members that is by much, so there it is
     /// not made if it would have a guest spill that began in RAM.
-    pub fn parities(&self) -> usize {
+    fn second_holders(&self) -> BTreeSet<NodeId> {
         let (shape, members) = (self.shape, self.members.len());
         let may_spill = shape.tolerance.logs_parity()
             && (members >= MIN_MEMBERS_FOR_TWO_LOSSES
@@ -114,10 +121,29 @@ impl<'a> Striper<'a> {
                     && load.spare_on(member) >= shape.reserve_pages().into();
             (may_spill || stays_in_ram) && Room::fits(shape, member, load)
         };
-        let has_two = self.most_parities == 2
-            && members >= MIN_PROTECTED_MEMBERS
-            && self.holds_for_even_shares(&self.columns([], &[]), self.widest(2), 2, has_room);
-        1 + usize::from(has_two)
+        if self.most_parities < 2 || members < MIN_PROTECTED_MEMBERS {
+            return BTreeSet::new();
+        }
+        let (mut columns, width) = (self.columns([], &[]), self.widest(2));
+        let in_frames = if shape.tolerance.logs_parity() { 1 } else { 2 };
+        let has_frames = self.holds_for_even_shares(&columns, width, in_frames, has_room);
+        // A moving slab has two homes, so it takes three holders to have one left for every slab.
+        while has_frames && columns.len() >= MIN_PROTECTED_MEMBERS {
+            let (holders, mut share) = (columns.len(), Load::default());
+            share.add_parity(shape, Code::Xor, self.even_share_pages(members, width));
+            share.add_parity(shape, Code::Weighted, self.even_share_pages(holders, width));
+            columns.retain(|it| has_room(&it.member, Load { home_pages: it.load.home_pages, ..share }));
+            if columns.len() == holders {
+                return columns.iter().map(|column| column.member.id).collect();
+            }
+        }
+        BTreeSet::new()
+    }
+
+    /// What each of so many holders has of one parity.
+    fn even_share_pages(&self, holders: usize, width: usize) -> u64 {
+        let share_pages = u64::from(self.shape.ram_pages).div_ceil(holders as u64);
+        share_pages.div_ceil(width as u64) + u64::from(self.shape.slab_pages)
     }
 
     fn widest(&self, parities: usize) -> usize {
@@ -140,8 +166,7 @@ impl<'a> Striper<'a> {
         parities: usize,
         rule: impl Fn(&Member, Load) -> bool,
     ) -> bool {
-        let share_pages = u64::from(self.shape.ram_pages).div_ceil(columns.len() as u64);
-        let pages = share_pages.div_ceil(width as u64) + u64::from(self.shape.slab_pages);
+        let pages = self.even_share_pages(columns.len(), width);
         let mut share = Load::default();
         Code::ALL[..parities].iter().for_each(|&code| share.add_parity(self.shape, code, pages));
         columns
@@ -154,7 +179,7 @@ impl<'a> Striper<'a> {
         &self,
         columns: &mut [Column],
         width: usize,
-        parities: usize,
+        seconds: &BTreeSet<NodeId>,
     ) -> (Vec<SlabId>, Vec<NodeId>) {
         let mut order: Vec<usize> = (0..columns.len()).collect();
         order.sort_by_key(|&at| Reverse((columns[at].uncovered.len(), columns[at].load.pages())));
@@ -164,9 +189,10 @@ impl<'a> Striper<'a> {
             let homes = [self.homes[slab.index()], self.targets[slab.index()]];
             let is_free = |node: &NodeId| !taken.contains(node);
             // Among three members, a slab that is moving leaves only one free.
-            let holders = if slabs.is_empty() { 1 } else { parities };
+            let holders = if slabs.is_empty() || seconds.is_empty() { 1 } else { 2 };
+            let leaves_second = holders == 1 || seconds.iter().any(|it| is_free(it) && !homes.contains(it));
             let mut free = self.members.iter().filter(|m| is_free(&m.id) && !homes.contains(&m.id));
-            if homes.iter().all(is_free) && free.nth(holders - 1).is_some() {
+            if homes.iter().all(is_free) && free.nth(holders - 1).is_some() && leaves_second {
                 columns[at].uncovered.pop_front();
                 slabs.push(slab);
                 taken.extend(homes);
@@ -176,9 +202,16 @@ impl<'a> Striper<'a> {
         (slabs, taken)
     }
 
-    /// Picks the least loaded member that has room. Among equals it picks the one that shares the fewest stripes with the
+    /// Picks the least loaded member that is suited and has room. Among equals it picks the one that shares the fewest stripes with the
     /// `taken` nodes, so that all members share a repair evenly. A short slab counts as a whole one, or its home would win every tie.
-    fn take_holder(&self, columns: &mut [Column], taken: &[NodeId], code: Code, salt: SlabId) -> NodeId {
+    fn take_holder(
+        &self,
+        columns: &mut [Column],
+        taken: &[NodeId],
+        code: Code,
+        salt: SlabId,
+        is_suited: impl Fn(NodeId) -> bool,
+    ) -> NodeId {
         let needed_pages = i64::from(self.shape.slab_pages + self.shape.reserve_pages());
         let with_parity = |mut load: Load| {
             load.add_parity(self.shape, code, self.shape.slab_pages.into());
@@ -196,7 +229,14 @@ impl<'a> Striper<'a> {
                 };
                 let slabs = held_pages.div_ceil(self.shape.slab_pages.into());
                 let shared: u32 = partners.iter().map(|&partner| column.shared[partner]).sum();
-                (overflows, lacks_pages, slabs, shared, scatter(salt.0, *at as u32))
+                (
+                    !is_suited(column.member.id),
+                    overflows,
+                    lacks_pages,
+                    slabs,
+                    shared,
+                    scatter(salt.0, *at as u32),
+                )
             })
             .expect("a holder was left free");
         column.load = with_parity(column.load);
@@ -207,10 +247,17 @@ impl<'a> Striper<'a> {
 
 /// Has the two holders of a stripe swap wherever the first is fuller, since only the first parity takes frames. A swap that only
 /// passes the excess on is made too, because the next member may know one that can take it.
-fn even_out_frames(stripes: &mut [Stripe], mut fullness: BTreeMap<NodeId, i64>, slab_pages: i64) {
+fn even_out_frames(
+    stripes: &mut [Stripe],
+    mut fullness: BTreeMap<NodeId, i64>,
+    slab_pages: i64,
+    seconds: &BTreeSet<NodeId>,
+) {
     const ROUNDS: usize = 8;
     for _ in 0..ROUNDS {
-        for Stripe { holder, second_holder, .. } in stripes.iter_mut() {
+        for Stripe { holder, second_holder, .. } in
+            stripes.iter_mut().filter(|it| seconds.contains(&it.holder))
+        {
             if let Some(second) =
                 second_holder.as_mut().filter(|it| fullness[holder] - fullness[it] >= slab_pages)
             {

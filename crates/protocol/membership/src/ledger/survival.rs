@@ -86,7 +86,7 @@ impl Ledger {
     }
 
     /// The fewest complete parities that any slab would have left once the `lost` members' slabs had taken theirs, unless one finds none.
-    fn spare_parities(&self, lost: &[NodeId]) -> Option<usize> {
+    pub(super) fn spare_parities(&self, lost: &[NodeId]) -> Option<usize> {
         let (view, is_whole) = (&self.view, self.commits.whole);
         let count_left = |holder: NodeId| isize::from(!lost.contains(&holder));
         let count_lost = |slabs: &[SlabId]| {

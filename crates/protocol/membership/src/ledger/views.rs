@@ -6,6 +6,7 @@ use spanvm_units::{MIN_PROTECTED_MEMBERS, Member, NodeId, View};
 
 use super::{Change, DrainRefused, Ledger};
 use crate::event::Departure;
+use crate::margin::margin_of;
 use crate::suspension::Suspension;
 
 impl Ledger {
@@ -60,8 +61,16 @@ impl Ledger {
     fn enter_planned_view(&mut self, changes: &mut Vec<Change>) {
         let (successor, joiners, leaving) =
             (self.successor(), self.admission.admitted(), self.planner.leaving);
+        let survives = |view: &View| margin_of(view).min((view.members.len() - 1) / 2);
+        let before = survives(&successor);
         let view = self.planner.plan(successor, &joiners).expect("every change to the plan is reviewed");
+        let after = survives(&view);
+        // Every member would fail this at once, so it stops only tests and the simulator.
+        debug_assert!(after >= before || leaving.is_some() && after > 0, "a plan lowers the protection");
         self.enter(view, changes);
+        if let Some(node) = leaving.filter(|_| after < before) {
+            self.record(format!("without node {node} the guest survives one loss, and no longer two"));
+        }
         for Member { id, address, .. } in joiners {
             if self.view.member(id).is_some() {
                 self.record(format!("node {id} at {address} joined"));
@@ -85,7 +94,9 @@ impl Ledger {
         }
         self.planner.leaving.take_if(|leaving| lost.contains(leaving));
         self.review_drain();
+        let least_margin = self.spare_parities(lost).unwrap_or(0);
         let view = self.planner.fail_over(rest, lost, doubtful_disks);
+        debug_assert!(margin_of(&view) >= least_margin, "a failover drops parity that protects the guest");
         self.unsettled |= view.members.iter().any(|member| !self.planner.owners.contains(&member.id));
         self.unsettled |= !view.covers_all(&view.stripes);
         self.planner.is_cramped |= view.shape.tolerance.losses() > 1 && !view.has_second_parity();

@@ -10,4 +10,5 @@ mod moves;
 mod random;
 mod replicas;
 mod room;
+mod survival;
 mod world;

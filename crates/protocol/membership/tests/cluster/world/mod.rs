@@ -308,7 +308,7 @@ impl World {
         let is_due = |view: &&Arc<View>| view.id > engine.claimed && !engine.has_hung_folder;
         let Some(view) = engine.view.as_ref().filter(is_due) else { return };
         let pages = engine.spill_pages.unwrap_or(self.setup.spill_pages);
-        let is_met = view.room(id).unwrap().most_file_pages() <= pages.into();
+        let is_met = view.room(id).unwrap().most_disk_pages() <= pages.into();
         self.oracle.claimed.extend(is_met.then_some((view.id, id)));
         engine.claimed = view.id;
         membership.set_spill_room(pages);

@@ -102,6 +102,7 @@ impl Oracle {
                 assert!(could_spare || then.member(node).is_none(), "a failover without protection");
                 self.evicted.push(node);
             }
+            [_, _] if has_two && could_spare => self.evicted.extend(gone),
             _ => panic!("{gone:?} left at once"),
         }
     }
