@@ -260,7 +260,10 @@ impl Engine {
     pub fn continue_share(&self, cursor: &mut ShareCursor) -> Result<Option<Vec<u8>>, ViewEnded> {
         let inbox = self.world.read();
         let guest = inbox.guest.as_ref().filter(|guest| guest.view().id == cursor.view.id);
-        Ok(guest.ok_or(ViewEnded)?.continue_share(cursor))
+        let record = guest.ok_or(ViewEnded)?.continue_share(cursor);
+        drop(inbox);
+        // The log must hear this before it hears that the share has failed, so that it tries again.
+        record.inspect_err(|_| _ = self.consult(|membership, _| membership.report_lost_parity()))
     }
 }
 

@@ -13,6 +13,7 @@ use spanvm_units::{GuestTime, NodeId};
 use spanvm_vcpu::Part;
 
 use super::Dispatcher;
+use crate::ViewEnded;
 use crate::checkpoint::Kept;
 use crate::memory::LastingMemory;
 use crate::wire::Refused;
@@ -60,12 +61,15 @@ impl Dispatcher {
     }
 
     /// The next record, unless there are no more. It is a copy, so no frame reaches a system call.
-    pub fn continue_share(&self, cursor: &mut ShareCursor) -> Option<Vec<u8>> {
-        let record = match cursor.pending.pop()? {
+    ///
+    /// The view ends if its second parity cannot be read.
+    pub fn continue_share(&self, cursor: &mut ShareCursor) -> Result<Option<Vec<u8>>, ViewEnded> {
+        let Some(next) = cursor.pending.pop() else { return Ok(None) };
+        let record = match next {
             Pending::Time => ShareRecord::Time(self.checkpoints.committed_time()),
             Pending::Checkpoint(part) => ShareRecord::Checkpoint(part, self.checkpoints.committed(part)),
             Pending::Memory { holding, shard, row } => {
-                let excerpt = self.memory.excerpt(shard, holding, row);
+                let excerpt = self.memory.excerpt(shard, holding, row).ok_or(ViewEnded)?;
                 let next = excerpt.next_row().map_or((shard + 1, 0), |row| (shard, row));
                 if next.0 < self.memory.shards() {
                     cursor.pending.push(Pending::Memory { holding, shard: next.0, row: next.1 });
@@ -73,7 +77,7 @@ impl Dispatcher {
                 ShareRecord::Memory { shard, excerpt }
             }
         };
-        Some(postcard::to_stdvec(&record).expect("a record can be encoded"))
+        Ok(Some(postcard::to_stdvec(&record).expect("a record can be encoded")))
     }
 }
 

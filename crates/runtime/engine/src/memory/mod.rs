@@ -215,7 +215,7 @@ impl Memory {
     }
 
     /// A piece of a shard's home store, for a snapshot.
-    pub fn excerpt(&self, shard: usize, holding: Holding, first_row: usize) -> Excerpt {
+    pub fn excerpt(&self, shard: usize, holding: Holding, first_row: usize) -> Option<Excerpt> {
         self.shards[shard].lock().home.store().excerpt(holding, first_row)
     }
 
