@@ -69,3 +69,18 @@ fn damaged_log_is_never_read_and_is_lost_at_its_next_compaction() {
     (0..2 * LIMIT_BYTES / 8).for_each(|_| append(&mut log, 1));
     assert!(logs.has_lost_a_log());
 }
+
+#[test]
+fn scrub_loses_a_damaged_log_unless_it_is_needed() {
+    let file = quick_file();
+    let logs = LogFile::start(file.try_clone().unwrap(), BACKLOG_BYTES).unwrap();
+    let mut pair = [(); 2].map(|()| Log::new(&logs, BLOCK_BYTES, compact));
+    pair.iter_mut().rev().for_each(|log| (0..2 * BACKLOG_BYTES / 8).for_each(|_| append(log, 1)));
+    logs.scrub(usize::MAX, || true);
+    file.write_all_at(&[2], 0).unwrap();
+    logs.scrub(usize::MAX, || false);
+    assert!(!logs.has_lost_a_log());
+    (0..2).for_each(|_| logs.scrub(1, || true));
+    assert!(logs.has_lost_a_log());
+    assert_eq!(pair.map(|log| log.read_or_lose().is_some()), [true, false]);
+}

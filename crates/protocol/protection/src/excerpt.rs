@@ -1,7 +1,6 @@
 //! A home store's content in pieces, for a snapshot.
 
 use serde::{Deserialize, Serialize};
-use spanvm_memory::Pool;
 use spanvm_units::{NodeId, SlabId, StripeId, View};
 
 use crate::column::Column;
@@ -33,7 +32,9 @@ impl Holding {
         let slabs = (0..).map(SlabId).zip(&view.homes).filter(move |&(_, &home)| home == node);
         let parities =
             view.stripes.iter().filter(move |stripe| stripe.holders().any(|holder| holder == node));
-        slabs.map(|(slab, _)| Self::Slab(slab)).chain(parities.map(|stripe| Self::Parity(stripe.id)))
+        let spare = view.degraded.iter().filter(move |parity| parity.holder == node);
+        let stripes = parities.map(|stripe| stripe.id).chain(spare.map(|parity| parity.stripe));
+        slabs.map(|(slab, _)| Self::Slab(slab)).chain(stripes.map(Self::Parity))
     }
 }
 
@@ -49,9 +50,9 @@ impl Excerpt {
         Self { holding, rows: rows.take(MOST_ROWS).map(copy).collect() }
     }
 
-    pub(crate) fn of_logged(holding: Holding, logged: &LoggedColumn, first_row: usize, pool: &Pool) -> Self {
-        let rows = logged.next_from(first_row).into_iter().flat_map(|row| logged.rows_beside(row, pool));
-        Self { holding, rows: rows.filter(|(row, _)| *row >= first_row).collect() }
+    pub(crate) fn of_logged(holding: Holding, logged: &LoggedColumn, first_row: usize) -> Option<Self> {
+        let rows = logged.next_from(first_row).map_or(Some(Vec::new()), |row| logged.rows_beside(row))?;
+        Some(Self { holding, rows: rows.into_iter().filter(|(row, _)| *row >= first_row).collect() })
     }
 
     /// The row at which the next excerpt begins, unless this one is empty.

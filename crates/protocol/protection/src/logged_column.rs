@@ -82,14 +82,14 @@ impl LoggedColumn {
         }
     }
 
-    /// The rows of a row's bin, in order.
-    pub fn rows_beside(&self, row: usize, pool: &Pool) -> Vec<(usize, Delta)> {
+    /// The rows of a row's bin, in order, unless its log is lost.
+    pub fn rows_beside(&self, row: usize) -> Option<Vec<(usize, Delta)>> {
         let mut rows = Vec::new();
         if let Some(bin) = &self.bins[row / BIN_ROWS] {
             let keep = |at, content: &Delta| rows.push((row - row % BIN_ROWS + at, content.clone()));
-            for_each_row(&pool.read_log(&bin.log), keep);
+            for_each_row(&bin.log.read_or_lose()?, keep);
         }
-        rows
+        Some(rows)
     }
 
     #[inline]

@@ -106,6 +106,8 @@ impl SpillRoom {
             pool.wait_out_failures();
         }
         let (mut was_met, mut answered) = (true, None);
+        // The free space that the last refused claim would have needed.
+        let mut lacked_bytes = 0;
         loop {
             let is_new = answered.replace(claim.view) != Some(claim.view);
             let (sharers, owed_bytes) = (claim.sharers.len(), disks.owed_bytes(&claim.sharers));
@@ -113,7 +115,7 @@ impl SpillRoom {
                 .map(|(file, pages)| (file, pages * PAGE_BYTES as u64));
             let bytes = if self.outlasts_ram(sharers) { 0 } else { wanted[0].1 + wanted[1].1 };
             let mut outcome = Ok(());
-            if bytes > 0 && (is_new || !was_met) {
+            if bytes > 0 && is_new || !was_met {
                 if claim.pages > 0 {
                     // In case the disk hangs.
                     pool.set_file_room(0, 0);
@@ -130,14 +132,25 @@ impl SpillRoom {
             // The free space does not show a quota, so a refusal has the last word.
             let pages = match outcome {
                 Ok(()) => self.pages(held_bytes(), owed_bytes, sharers),
-                Err(error) if is_out_of_room(&error) => rounded_pages(held_bytes()),
+                Err(error) if is_out_of_room(&error) => {
+                    lacked_bytes = lacking_bytes(wanted);
+                    rounded_pages(held_bytes())
+                }
                 Err(_) => 0,
             };
-            engine.set_spill_room(pages);
+            // Neither file can lend the other its idle blocks. While those counted, the refused view would be planned again.
+            let is_short = self.free_bytes(owed_bytes) < lacked_bytes;
+            let idle_pages = if is_short { idle_bytes(wanted) / PAGE_BYTES as u64 } else { 0 };
+            let is_unfit = pool.logs().is_unfit();
+            engine.set_spill_room(if is_unfit {
+                0
+            } else {
+                u64::from(pages).saturating_sub(idle_pages) as u32
+            });
             let log_pages = logs.held_bytes() as usize / PAGE_BYTES;
             pool.set_file_room((pages as usize).saturating_sub(log_pages), claim.planned_pages as usize);
             if is_new {
-                engine.handle_claim(claim.view, was_met);
+                engine.handle_claim(claim.view, was_met && !is_unfit);
             }
             let next = claims.recv_timeout(INTERVAL).into_iter().chain(claims.try_iter());
             claim = next.last().unwrap_or(claim);
@@ -147,9 +160,7 @@ impl SpillRoom {
     /// Has each file hold so many bytes, and the disk show that it answers.
     fn take(&self, wanted: [(&SpillFile, u64); 2], owed_bytes: u64) -> io::Result<()> {
         // A refusal by the file system can leave the file with all that was free.
-        let lacking_bytes: u64 =
-            wanted.iter().map(|(file, bytes)| bytes.saturating_sub(file.held_bytes())).sum();
-        if lacking_bytes > self.free_bytes(owed_bytes) {
+        if lacking_bytes(wanted) > self.free_bytes(owed_bytes) {
             return Err(Errno::NOSPC.into());
         }
         wanted.into_iter().try_for_each(|(file, bytes)| file.reserve(bytes))?;
@@ -164,6 +175,14 @@ impl SpillRoom {
     fn outlasts_ram(&self, sharers: usize) -> bool {
         self.budgets_in_ram.is_some_and(|budgets| budgets < sharers as u64)
     }
+}
+
+fn lacking_bytes(wanted: [(&SpillFile, u64); 2]) -> u64 {
+    wanted.iter().map(|(file, bytes)| bytes.saturating_sub(file.held_bytes())).sum()
+}
+
+fn idle_bytes(wanted: [(&SpillFile, u64); 2]) -> u64 {
+    wanted.iter().map(|(file, bytes)| file.held_bytes().saturating_sub(*bytes)).sum()
 }
 
 fn is_out_of_room(error: &io::Error) -> bool {

@@ -1,12 +1,14 @@
-//! Looking for damage in the spill file before it adds up.
+//! Looking for damage in the spill file and in the second parity, before it adds up.
 //!
 //! Damage that cannot be mended ends its node. A rebuild reads every page, so any that had lain unread would then be a second loss.
-//! So the node stops for it sooner, while the guest can spare it.
+//! So the node stops for it sooner, while the guest can spare it. Damage to the second parity costs only that parity, which is
+//! kept while a rebuild may need it, since its disk may yet be mended.
 
 use std::thread::sleep;
 use std::time::Duration;
 
 use spanvm_engine::Engine;
+use spanvm_units::PAGE_BYTES;
 
 const INTERVAL: Duration = Duration::from_millis(250);
 /// 2.5 MiB/s, as for a replica.
@@ -18,5 +20,6 @@ pub(crate) fn run(engine: &Engine) {
     loop {
         sleep(INTERVAL);
         next_page = engine.pool().scrub(next_page, PAGES_AT_ONCE, can_be_spared);
+        engine.pool().logs().scrub(PAGES_AT_ONCE * PAGE_BYTES, can_be_spared);
     }
 }

@@ -3,8 +3,8 @@
 //! To append touches only RAM. One thread, the *writer*, moves whole blocks to the file, and compacts a log that has outgrown
 //! its limit. Nothing is synced, since the file does not outlive the process.
 //!
-//! A slow disk slows those who append, once the backlog is full. A disk that takes nothing more does not stop them: their logs are
-//! *lost*, as is one that is found damaged. [`LogFile::has_lost_a_log`] says so until those logs are dropped.
+//! A slow disk slows those who append, once the backlog is full. A disk that takes next to nothing does not stop them: their logs are
+//! *lost*, as is one that cannot be read back. [`LogFile::has_lost_a_log`] says so until those logs are dropped.
 
 mod blocks;
 
@@ -13,7 +13,7 @@ use std::fs::File;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fmt, io, thread};
 
 use parking_lot::{Condvar, Mutex};
@@ -23,8 +23,10 @@ use crate::SpillFile;
 
 /// The writer is not woken for less.
 const LEAST_BATCH_BYTES: usize = 256 << 10;
-/// How long a full backlog may stand still. It is well within what a worker may take before its node counts as hung.
+/// How long a full backlog may take to move by a quarter. It is well within what a worker may take before its node counts as hung.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// For how long a disk that was stuck should get no new logs, which is time enough to plan them elsewhere.
+const REST: Duration = Duration::from_secs(5);
 /// Small enough that simulated guests fill blocks, and have them compacted.
 const RAM_BLOCK_BYTES: usize = 128;
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
@@ -41,6 +43,8 @@ pub struct LogFile {
     has_grown: Condvar,
     has_shrunk: Condvar,
     lost_logs: AtomicUsize,
+    /// Every log in the file, in the order in which they will be scrubbed.
+    unscrubbed: Mutex<VecDeque<Weak<Shared>>>,
 }
 
 /// The whole blocks that wait for the writer.
@@ -48,7 +52,9 @@ pub struct LogFile {
 struct Backlog {
     /// A log is here once for each of its blocks.
     logs: VecDeque<Weak<Shared>>,
+    /// Whether nobody waits for the disk, until it has caught up.
     is_stuck: bool,
+    caught_up_at: Option<Instant>,
 }
 
 /// One log.
@@ -91,6 +97,28 @@ impl LogFile {
         self.lost_logs.load(SeqCst) > 0
     }
 
+    /// Whether the disk is stuck, or has only just caught up.
+    pub fn is_unfit(&self) -> bool {
+        let backlog = self.backlog.lock();
+        backlog.is_stuck || backlog.caught_up_at.is_some_and(|at| at.elapsed() < REST)
+    }
+
+    /// Reads back the next logs, of about so many bytes. One that fails is lost, if it may be. This may hang with the disk.
+    pub fn scrub(&self, mut bytes: usize, may_lose: impl Fn() -> bool) {
+        let logs = self.unscrubbed.lock().len();
+        for _ in 0..logs {
+            let Some(next) = self.unscrubbed.lock().pop_front_if(|_| bytes > 0) else { return };
+            let Some(log) = next.upgrade() else { continue };
+            self.unscrubbed.lock().push_back(next);
+            let outcome = self.blocks.read(&log.written.lock());
+            match outcome {
+                Ok(read) => bytes = bytes.saturating_sub(read.len()),
+                Err(error) if may_lose() => return log.lose_to(&error),
+                Err(_) => return,
+            }
+        }
+    }
+
     /// Says whether the disk takes nothing more. A writer finds that out by itself, so this is for simulated disks.
     pub fn set_stuck(&self, is_stuck: bool) {
         self.backlog.lock().is_stuck = is_stuck;
@@ -108,25 +136,46 @@ impl LogFile {
             self.has_grown.notify_one();
         }
         while backlog.logs.len() * block_bytes > self.most_backlog_bytes && !backlog.is_stuck {
-            if self.has_shrunk.wait_for(&mut backlog, PATIENCE).timed_out() && !backlog.is_stuck {
-                tracing::warn!("the disk takes no more of the second parity, so this node gives that up");
-                backlog.is_stuck = true;
-                self.has_shrunk.notify_all();
+            if self.has_shrunk.wait_for(&mut backlog, PATIENCE).timed_out() {
+                self.stop_waiting(&mut backlog);
             }
         }
         !backlog.is_stuck
     }
 
+    fn stop_waiting(&self, backlog: &mut Backlog) {
+        if !std::mem::replace(&mut backlog.is_stuck, true) {
+            tracing::warn!("the disk takes no more of the second parity, so this node gives that up");
+            self.has_shrunk.notify_all();
+        }
+    }
+
     fn keep_writing(&self) {
+        // Since the backlog last moved by a quarter: how far it has moved, and for how long it has been full.
+        let (mut moved_bytes, mut full_for) = (0, Duration::ZERO);
         loop {
             let mut backlog = self.backlog.lock();
             self.has_grown.wait_while(&mut backlog, |backlog| backlog.logs.is_empty());
             let next = backlog.logs.pop_front().expect("the backlog is not empty");
             drop(backlog);
+            let (began, block_bytes) = (Instant::now(), self.blocks.block_bytes());
             while next.upgrade().is_some_and(|log| log.write_out().is_err()) {
                 thread::sleep(RETRY_INTERVAL);
             }
-            self.set_stuck(false);
+            let mut backlog = self.backlog.lock();
+            if backlog.logs.len() * block_bytes > self.most_backlog_bytes {
+                full_for += began.elapsed();
+            }
+            if full_for > PATIENCE {
+                self.stop_waiting(&mut backlog);
+            }
+            moved_bytes += block_bytes;
+            if moved_bytes >= self.most_backlog_bytes / 4 || backlog.logs.is_empty() {
+                (moved_bytes, full_for) = (0, Duration::ZERO);
+            }
+            if backlog.logs.is_empty() && std::mem::take(&mut backlog.is_stuck) {
+                backlog.caught_up_at = Some(Instant::now());
+            }
             self.has_shrunk.notify_all();
         }
     }
@@ -139,7 +188,9 @@ impl Log {
         let is_the_size = *file.blocks.block_bytes.get_or_init(|| block_bytes) == block_bytes;
         assert!(is_the_size && block_bytes.is_power_of_two(), "a block cannot have {block_bytes} bytes");
         let (written, tail) = Default::default();
-        Self(Arc::new(Shared { file: file.clone(), compact, written, tail }))
+        let shared = Arc::new(Shared { file: file.clone(), compact, written, tail });
+        file.unscrubbed.lock().extend(file.file().map(|_| Arc::downgrade(&shared)));
+        Self(shared)
     }
 
     /// Appends what `write` adds to a vector. The log is compacted before it takes more than `limit_bytes` of the file.
@@ -169,6 +220,11 @@ impl Log {
         }
         bytes.extend_from_slice(&tail.bytes);
         Ok(bytes)
+    }
+
+    /// The same for a log that can be done without, which is lost if it cannot be read.
+    pub fn read_or_lose(&self) -> Option<Vec<u8>> {
+        self.read().inspect_err(|error| self.0.lose_to(error)).ok()
     }
 }
 
@@ -220,14 +276,7 @@ impl Shared {
                     self.replace_start_of_tail(tail_bytes, (self.compact)(&records));
                 }
             }
-            Err(error) => {
-                if !self.file.has_lost_a_log() {
-                    tracing::warn!(
-                        "the second parity cannot be read back, so this node gives it up: {error}"
-                    );
-                }
-                self.lose();
-            }
+            Err(error) => self.lose_to(&error),
         }
         self.file.blocks.free(written);
     }
@@ -238,6 +287,13 @@ impl Shared {
             new.extend_from_slice(&tail.bytes[bytes..]);
             tail.bytes = new;
         }
+    }
+
+    fn lose_to(&self, error: &io::Error) {
+        if !self.file.has_lost_a_log() {
+            tracing::warn!("the second parity cannot be read back, so this node gives it up: {error}");
+        }
+        self.lose();
     }
 
     fn lose(&self) {

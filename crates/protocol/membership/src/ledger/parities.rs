@@ -5,17 +5,19 @@ use std::sync::Arc;
 use spanvm_units::{Code, NodeId, Parity};
 
 use super::{Change, Ledger};
+use crate::suspension::Suspension;
 
 impl Ledger {
-    /// Whether the guest counts on a second parity of a member's. A held view is saved as it began.
+    /// Whether the guest counts on a second parity of a member's.
     pub fn relies_on_second_parity_of(&self, node: NodeId) -> bool {
         let view = &self.view;
-        !view.is_held()
-            && (view.stripes.iter().any(|stripe| stripe.second_holder == Some(node))
-                || view.degraded.iter().any(|parity| is_second_of(parity, node)))
+        view.stripes.iter().any(|stripe| stripe.second_holder == Some(node))
+            || view.degraded.iter().any(|parity| is_second_of(parity, node))
     }
 
     /// A member's disk has lost some of its second parities. A planned view makes all of them anew.
+    ///
+    /// A held view can only be saved as it began, so the guest is held again after that.
     pub(super) fn give_up_second_parities(&mut self, node: NodeId, changes: &mut Vec<Change>) {
         let view = Arc::make_mut(&mut self.view);
         view.stripes.iter_mut().for_each(|stripe| _ = stripe.second_holder.take_if(|holder| *holder == node));
@@ -25,6 +27,10 @@ impl Ledger {
         ));
         changes.push(Change::ParityGivenUp);
         self.unsettled = true;
+        if self.view.is_held() {
+            self.snapshots.suspension = Suspension::Asked;
+            self.enter(self.successor(), changes);
+        }
         self.review();
     }
 

@@ -11,7 +11,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use spanvm_memory::{Frame, LineBytes, PageBytes, Pool};
-use spanvm_units::{Epoch, Lane, LineNumber, NodeId, PageNumber, Shape, SlabId, Stripe, StripeId, View};
+use spanvm_units::{
+    Epoch, Lane, LineNumber, NodeId, PageNumber, Parity, Shape, SlabId, Stripe, StripeId, View,
+};
 
 use self::reading::Rebuild;
 use crate::code::Factor;
@@ -72,6 +74,8 @@ pub struct HomeStore {
     rebuilds: BTreeMap<SlabId, Rebuild>,
     /// The degraded stripes whose spare parities are here.
     degraded: Vec<StripeId>,
+    /// Those of a snapshot that no excerpt has named yet. One that a share lacks must not pass for zeros.
+    unloaded: Vec<Parity>,
     discarded: Vec<Column>,
     read_pages: usize,
 }
@@ -113,6 +117,7 @@ impl HomeStore {
             rebuilds,
             read_pages,
             degraded,
+            unloaded: Vec::new(),
             discarded,
         }
     }
@@ -240,22 +245,23 @@ impl HomeStore {
 
 /// Snapshots, which are of a view in which nothing has happened.
 impl HomeStore {
-    /// Copies out some rows of a column, from `first_row` on.
-    pub fn excerpt(&self, holding: Holding, first_row: usize) -> Excerpt {
+    /// Copies out some rows of a column, from `first_row` on, unless it is a second parity that its disk has lost.
+    pub fn excerpt(&self, holding: Holding, first_row: usize) -> Option<Excerpt> {
         let column = match holding {
             Holding::Slab(slab) => self.store.slabs.get(&slab),
             Holding::Parity(stripe) => match self.parities.sums.get(&stripe) {
                 Some(Sum { logged: Some(logged), .. }) => {
-                    return Excerpt::of_logged(holding, logged, first_row, &self.pool);
+                    return Excerpt::of_logged(holding, logged, first_row);
                 }
                 sum => sum.map(|sum| &sum.column),
             },
         };
-        Excerpt::of(holding, column.unwrap_or(&Column::default()), first_row)
+        Some(Excerpt::of(holding, column.unwrap_or(&Column::default()), first_row))
     }
 
     /// Makes blank parities for the excerpts of a held view.
     pub fn expect_excerpts(&mut self, held: &View) {
+        self.unloaded = held.degraded.iter().filter(|parity| parity.holder == self.me).cloned().collect();
         let stripes = held.stripes.iter().filter(|stripe| stripe.holders().any(|holder| holder == self.me));
         for parity in stripes.flat_map(Stripe::parities).filter(|parity| parity.holder == self.me) {
             self.parities.hold(&parity, Sum::blank(&parity, self.grid));
@@ -264,6 +270,9 @@ impl HomeStore {
 
     /// Takes an excerpt back, before the first view.
     pub fn load(&mut self, excerpt: &Excerpt) -> Result<(), Violation> {
+        for parity in self.unloaded.extract_if(.., |it| Holding::Parity(it.stripe) == excerpt.holding) {
+            self.parities.hold(&parity, Sum::blank(&parity, self.grid));
+        }
         for (row, content) in excerpt.checked_rows(self.grid.rows())? {
             match excerpt.holding {
                 Holding::Slab(slab) => {
