@@ -4,9 +4,9 @@
 //! the mark that it had at the cut of the last committed epoch, or at once if the guest is not protected. A change to a
 //! disk also waits until the last snapshot is spent, since the disks are a part of it.
 //!
-//! A commit is not enough while one more loss would take it. The streams and frames then wait at the [`Gate`], with no deadline, and so
-//! does what the last view had committed and not yet sent. The disks have replicas of their own, and do not wait. Nor does a guest
-//! that has halted: its output is all that is left to lose.
+//! A commit is not enough while one more loss would take it. All that the guest has done then waits at the [`Gate`], with no deadline:
+//! streams, frames, changes to a disk, the confirmation of input and a halt. So does what the last view had committed and not yet sent.
+//! A client's claim shows nothing of the guest, and passes. So does the end of a guest whose disks have failed, which no repair can protect.
 //!
 //! Its effects must happen in the order in which it made them: a line that is raised and then lowered must not arrive the
 //! other way round. So they are not returned, but handed to the caller's [`Wiring`] while the board is still locked.
@@ -14,7 +14,7 @@
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
-use spanvm_board::{Board, DiskOp, DiskRequest, Dma, Mark, Miss, Progress, StreamId};
+use spanvm_board::{Board, DiskOp, DiskRequest, Dma, Halt, Mark, Miss, Progress, StreamId};
 use spanvm_membership::Gate;
 use spanvm_planted::{planted, strikes};
 use spanvm_policy::{Heuristic, Pressure};
@@ -66,8 +66,10 @@ impl Devices {
     /// Devices at power-on or as of a commit.
     pub fn new(node: &LocalNode, mut board: Board) -> Self {
         board.allow_windows(output_window_bytes(node.least_budget_bytes()));
-        let (released, next_disk_request, alarm, pressure) = Default::default();
+        let (next_disk_request, alarm, pressure) = Default::default();
         let (committed, at_cut) = (board.mark(), board.mark());
+        // The last view may have confirmed this input, and a client must never see that taken back.
+        let released = Mark { input: committed.input, ..Mark::default() };
         let is_open = node.view.resume.is_none() || node.view.shape.tolerance.unprotected_output;
         let gate = if is_open { Gate::Open } else { Gate::AwaitsCommit };
         let mut state =
@@ -250,9 +252,9 @@ impl Devices {
 impl State {
     /// Releases what has been committed, as far as the gate allows. Says whether that is anything new.
     fn release(&mut self) -> bool {
-        let Mark { output, frames, .. } =
-            if self.gate == Gate::Open || self.committed.halted { &self.committed } else { &self.released };
-        let released = Mark { output: *output, frames: *frames, ..self.committed };
+        let is_open = self.gate == Gate::Open || self.board.halt(&self.committed) == Some(Halt::DiskFailed);
+        let passed = if is_open { &self.committed } else { &self.released };
+        let released = Mark { client: self.committed.client, ..*passed };
         std::mem::replace(&mut self.released, released) != self.released
     }
 

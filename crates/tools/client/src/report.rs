@@ -361,11 +361,12 @@ impl Survey {
 
     fn report_of(&self, status: GuestStatus) -> Report {
         let readings = &self.usages[&self.witness].readings;
-        // Only a replica knows of its own stall. While it lasts, the guest cannot do without the others.
+        // Only a replica knows of its own stall. While it lasts, the guest cannot do without both others.
+        // Whether it survives a loss at all is for the log to say, as it does for the gate.
         let stall = status.roster.replicas.iter().find_map(|replica| self.stalls.get(&replica.node));
         let mut report = Report {
             protected: status.protected && stall.is_none(),
-            survives: if stall.is_none() { status.survives } else { 0 },
+            survives: if stall.is_none() { status.survives } else { status.survives.min(1) },
             repair: Repair::of(readings),
             epoch: status.epoch,
             checkpoint_age_seconds: readings.checkpoint_age.map(|age| age.as_secs_f64()),
