@@ -4,7 +4,7 @@ six_nodes() {
     for i in 1 2 3 4 5 6; do [ -d n$i ] || { mkdir n$i && mount -t tmpfs -o size=400M,mode=700 none n$i; } || exit 2; done
     up 1 2 3 4 5 6
     "$spanvm" run --config lab/cluster.toml --state s --cpus 6 --memory 256M --kernel "${toy:?}" \
-        --append "test=fill bytes=36M linger=900" >log 2>notices &
+        --append "test=fill bytes=${FILL:-36M} linger=900" >log 2>notices &
     pids[0]=$!
     (await grep -q filled log && await survives 2) || unready "the guest never survived two losses: $(tail -n 1 notices)"
 }
