@@ -347,7 +347,10 @@ impl fmt::Display for Loss {
         if self.is_repair_protected {
             return writeln!(f, "It survives a second loss meanwhile.");
         }
-        let until = if self.fullest.protected { "then" } else { "a node is added" };
-        writeln!(f, "Until {until}, a second loss freezes the guest.")
+        if !self.fullest.protected {
+            return writeln!(f, "Until a node is added, a second loss freezes the guest.");
+        }
+        writeln!(f, "Until then, a second loss freezes the guest.")?;
+        writeln!(f, "So its output and disk writes wait that long, unless --unprotected-output is given.")
     }
 }

@@ -2,9 +2,10 @@
 
 use std::fs;
 use std::io::Write;
+use std::process::Command;
 
 use serde_json::Value;
-use spanvm_acceptance::{Process, Sandbox, Signal, signal};
+use spanvm_acceptance::{Process, Sandbox, Signal, program, signal};
 
 use crate::room::{nameless_file, plan};
 use crate::{ENDLESS, LIMIT, pid, protected_on, refused, succeed, toy, wait_until};
@@ -37,6 +38,17 @@ fn second_parity_is_kept_wherever_it_fits_and_never_keeps_a_guest_from_starting(
         assert_eq!(tight(flags), Some((1, false)), "{flags}");
     }
     assert_eq!(tight("--node-disk 0 --second-parity"), None);
+}
+
+#[test]
+fn plan_says_when_output_would_wait_for_the_repair() {
+    let sandbox = Sandbox::new();
+    let waits = |flag: &str| {
+        let mut command = Command::new(program("spanvm"));
+        command.args("plan --memory 4G --nodes 5 --node-memory 2G".split(' ')).arg(flag);
+        sandbox.start(&mut command).finish(LIMIT).stdout.contains("disk writes wait that long")
+    };
+    assert!(waits("--one-parity") && !waits("--second-parity"));
 }
 
 #[test]
