@@ -61,10 +61,10 @@ impl Ledger {
     fn enter_planned_view(&mut self, changes: &mut Vec<Change>) {
         let (successor, joiners, leaving) =
             (self.successor(), self.admission.admitted(), self.planner.leaving);
-        let survives = |view: &View| margin_of(view).min((view.members.len() - 1) / 2);
-        let before = survives(&successor);
+        let survives = |view: &View, margin: usize| margin.min((view.members.len() - 1) / 2);
+        let before = survives(&self.view, self.spare_parities(&[]).unwrap_or(0));
         let view = self.planner.plan(successor, &joiners).expect("every change to the plan is reviewed");
-        let after = survives(&view);
+        let after = survives(&view, margin_of(&view));
         // Every member would fail this at once, so it stops only tests and the simulator.
         debug_assert!(after >= before || leaving.is_some() && after > 0, "a plan lowers the protection");
         self.enter(view, changes);
