@@ -1,13 +1,14 @@
-# A guest on its last parity cannot be resumed
+# A snapshot leaves out the last parity
+
+**This bug is open.**
 
 **Who found it.** It was found by reading, during the work on [the margin](../the-margin.md).
 
-**How it showed.** A guest with no room for new parity was suspended. At `resume` its nodes exited.
+**How it showed.** A guest with no room for new parity was suspended while `survives` was 1. It resumed with `survives` 0.
 
-**Cause.** The held view named the spare parities, and the shares did not hold them.
+**Cause.** Neither the shares nor their manifests hold the spare parities of degraded stripes.
 
-**Fix.** The shares hold them, as records of the kind that other parities have. One that a share lacks is never taken for zeros, so such a snapshot of an earlier build still cannot be resumed.
+**Fix.** One attempt put them in the shares alone, on the wrong guess that the manifest stores the whole view. `resume` then refused the snapshot, so that was undone.
+The manifest must name them too, which changes the stored format.
 
-**Cost.** Such a share is larger by those parities.
-
-**Test.** `tests/defects/protection/last-parity-is-not-saved`.
+**Test.** `tests/defects/protection/last-parity-is-not-saved`, an expected failure.

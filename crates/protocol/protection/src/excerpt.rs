@@ -32,9 +32,7 @@ impl Holding {
         let slabs = (0..).map(SlabId).zip(&view.homes).filter(move |&(_, &home)| home == node);
         let parities =
             view.stripes.iter().filter(move |stripe| stripe.holders().any(|holder| holder == node));
-        let spare = view.degraded.iter().filter(move |parity| parity.holder == node);
-        let stripes = parities.map(|stripe| stripe.id).chain(spare.map(|parity| parity.stripe));
-        slabs.map(|(slab, _)| Self::Slab(slab)).chain(stripes.map(Self::Parity))
+        slabs.map(|(slab, _)| Self::Slab(slab)).chain(parities.map(|stripe| Self::Parity(stripe.id)))
     }
 }
 

@@ -11,9 +11,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use spanvm_memory::{Frame, LineBytes, PageBytes, Pool};
-use spanvm_units::{
-    Epoch, Lane, LineNumber, NodeId, PageNumber, Parity, Shape, SlabId, Stripe, StripeId, View,
-};
+use spanvm_units::{Epoch, Lane, LineNumber, NodeId, PageNumber, Shape, SlabId, Stripe, StripeId, View};
 
 use self::reading::Rebuild;
 use crate::code::Factor;
@@ -74,8 +72,6 @@ pub struct HomeStore {
     rebuilds: BTreeMap<SlabId, Rebuild>,
     /// The degraded stripes whose spare parities are here.
     degraded: Vec<StripeId>,
-    /// Those of a snapshot that no excerpt has named yet. One that a share lacks must not pass for zeros.
-    unloaded: Vec<Parity>,
     discarded: Vec<Column>,
     read_pages: usize,
 }
@@ -117,7 +113,6 @@ impl HomeStore {
             rebuilds,
             read_pages,
             degraded,
-            unloaded: Vec::new(),
             discarded,
         }
     }
@@ -261,7 +256,6 @@ impl HomeStore {
 
     /// Makes blank parities for the excerpts of a held view.
     pub fn expect_excerpts(&mut self, held: &View) {
-        self.unloaded = held.degraded.iter().filter(|parity| parity.holder == self.me).cloned().collect();
         let stripes = held.stripes.iter().filter(|stripe| stripe.holders().any(|holder| holder == self.me));
         for parity in stripes.flat_map(Stripe::parities).filter(|parity| parity.holder == self.me) {
             self.parities.hold(&parity, Sum::blank(&parity, self.grid));
@@ -270,9 +264,6 @@ impl HomeStore {
 
     /// Takes an excerpt back, before the first view.
     pub fn load(&mut self, excerpt: &Excerpt) -> Result<(), Violation> {
-        for parity in self.unloaded.extract_if(.., |it| Holding::Parity(it.stripe) == excerpt.holding) {
-            self.parities.hold(&parity, Sum::blank(&parity, self.grid));
-        }
         for (row, content) in excerpt.checked_rows(self.grid.rows())? {
             match excerpt.holding {
                 Holding::Slab(slab) => {
