@@ -10,7 +10,7 @@
 //! and ends with `Exit` or `Failure`. There, `Start` asks for a terminal if `mode` is 1, of the size that `Resize` would give,
 //! and the runner's `Start` has the process's id in `number`. `Data` is then input, or output for the port `mode`, and `End`
 //! ends the input. `Signal` is a request of its own, for the process group `number`, and its `Exit` has `mode` 1 if the
-//! group's leader had ended.
+//! group's leader had ended. The runner's `Ready` has a [`JobStage`] in `number`. As a request, `Ready` waits until the inputs are in place.
 //!
 //! This file is part of the wire format: see `make protocol`.
 
@@ -57,7 +57,8 @@ pub enum Kind {
     /// Both: `name` is complete, and any `data` is its modification time, as seconds and nanoseconds of 8 bytes each.
     /// Out: it is a file or a folder. A file has `mode`, and `number` is its [`digest`].
     Close,
-    /// Out: the command's status is `mode`, and its results have been sent and its disk synced.
+    /// Out: the command's status is `mode`, and its results have been sent and its disk synced. Unless `number` is 0, it is one
+    /// more than the bytes of stdin that the command has read.
     /// In: all of that has arrived, so power off.
     Exit,
     /// Out: the runner gave up, and `data` says why.

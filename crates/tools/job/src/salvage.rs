@@ -3,6 +3,9 @@
 //! It makes the records that the runner would have sent, so the files meet the same checks on their way to the host.
 //! The disk was never unmounted and its guest may be hostile: what can be read is saved, the rest is reported, and
 //! the work is held to what the disk has room for.
+//!
+//! Nothing here stands in for a file that the disk lacks. A share's mount point is reported and not copied. So is a file that is
+//! only a short or holed copy of the one that it would replace, as an input is that was never synced.
 
 use std::collections::HashSet;
 use std::ffi::OsStr;
@@ -10,15 +13,24 @@ use std::fs::File;
 use std::io;
 use std::mem::{replace, take};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use crate::file_time::FileTime;
+use crate::place::JOB_PATH;
 use crate::record::{Kind, MAX_DATA_BYTES, MAX_NAME_BYTES, Record};
 use crate::{Ext4, Inode, InodeKind, JobError, Results, links, printable};
 
 const MOST_DEPTH: usize = 128;
 /// A disk with more damage than this is not worth reading on.
 const MOST_UNREAD: usize = 100_000;
+/// The sticky bit and no rights, as in `guest/linux/runner/record.h`.
+const MOUNT_POINT_MODE: u32 = 0o1000;
+/// It exists once a command has entered a container, as in `guest/linux/runner/container.h`.
+const ENTERED: &[u8] = b"/run/containers/entered";
+const IN_DOUBT: &str = "a link on the way to it may mean a container's file, and not the guest's";
+const SHARED: &str = "it was shared from the host, and is not on the disk";
+const LESSER: &str = "the disk has only a part of the file that it would replace, which is left as it is";
 
 struct Salvage<'a> {
     disk: &'a Ext4,
@@ -39,7 +51,13 @@ pub fn salvage(disk: &File, origin: &Path, results: &Results) -> Result<Vec<JobE
     let unreadable =
         |reason: io::Error| JobError::Salvage { path: printable(path), reason: reason.to_string() };
     let disk = &disk.try_clone().and_then(Ext4::new).map_err(unreadable)?;
+    if origin.ancestors().any(|it| disk.find(it.as_os_str().as_bytes()).is_ok_and(|it| is_mount_point(&it))) {
+        return Err(unreadable(io::Error::other(SHARED)));
+    }
     let inode = disk.find(path).map_err(unreadable)?;
+    if origin.starts_with(JOB_PATH) && may_mean_a_containers_file(disk, origin) {
+        return Err(unreadable(io::Error::other(IN_DOUBT)));
+    }
     let (folders, unread) = Default::default();
     let mut salvage = Salvage {
         disk,
@@ -60,6 +78,15 @@ pub fn salvage(disk: &File, origin: &Path, results: &Results) -> Result<Vec<JobE
     }
     results.apply(&Record::new(Kind::Close))?;
     Ok(salvage.unread)
+}
+
+/// Only these two folders are sure to have been the same in every container.
+fn may_mean_a_containers_file(disk: &Ext4, path: &Path) -> bool {
+    disk.find(ENTERED).is_ok() && disk.find_within(path.as_os_str().as_bytes(), &[b"job", b"tmp"]).is_err()
+}
+
+fn is_mount_point(inode: &Inode) -> bool {
+    inode.mode & 0o7777 == MOUNT_POINT_MODE
 }
 
 impl Salvage<'_> {
@@ -89,6 +116,10 @@ impl Salvage<'_> {
     fn copy(&mut self, inode: &Inode, name: &[u8], depth: usize) -> Result<(), JobError> {
         let record = |kind| Record { name, mode: inode.mode, ..Record::new(kind) };
         match inode.kind() {
+            _ if is_mount_point(inode) => return Err(self.unreadable(name, io::Error::other(SHARED))),
+            InodeKind::File if self.is_lesser_copy(inode, name)? => {
+                return Err(self.unreadable(name, io::Error::other(LESSER)));
+            }
             InodeKind::Link => return self.copy_link(inode, name, depth),
             InodeKind::Folder => {
                 self.results.apply(&record(Kind::Folder))?;
@@ -112,7 +143,7 @@ impl Salvage<'_> {
         let end = find(&path).filter(|end| matches!(end.kind(), InodeKind::File | InodeKind::Folder));
         let stays =
             !self.is_in_copy && links::confine(OsStr::from_bytes(data).as_ref(), depth, top).is_some();
-        match end {
+        match end.filter(|_| stays || !may_mean_a_containers_file(self.disk, &path)) {
             Some(_) if stays => {
                 let FileTime { seconds, nanos } = link.modified;
                 let (number, mode) = (seconds as u64, nanos as u32);
@@ -126,6 +157,27 @@ impl Salvage<'_> {
             }
             _ => self.results.apply(&Record { name, data, ..Record::new(Kind::LeftOut) }),
         }
+    }
+
+    /// Whether the host's file of this name differs from this one only in having bytes where this has zeros, or has ended.
+    fn is_lesser_copy(&self, file: &Inode, name: &[u8]) -> Result<bool, JobError> {
+        let (unreadable, failed) = (|reason| self.unreadable(name, reason), self.results.error_at(name));
+        let Some(present) = self.results.open_present(name)? else { return Ok(false) };
+        let Some(missing) = present.metadata().map_err(&failed)?.len().checked_sub(file.bytes) else {
+            return Ok(false);
+        };
+        let (mut offset, mut is_lesser) = (0, missing > 0);
+        while offset < file.bytes {
+            let kept = self.disk.read(file, offset, MAX_DATA_BYTES as u64).map_err(unreadable)?;
+            let mut whole = vec![0; kept.len()];
+            present.read_exact_at(&mut whole, offset).map_err(&failed)?;
+            if kept.iter().zip(&whole).any(|(&kept, &whole)| kept != whole && kept != 0) {
+                return Ok(false);
+            }
+            is_lesser |= kept != whole;
+            offset += kept.len() as u64;
+        }
+        Ok(is_lesser)
     }
 
     /// A hole stays one, since a file may be far larger than its disk.
