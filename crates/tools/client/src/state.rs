@@ -20,12 +20,14 @@ use spanvm_symbols::Sources;
 use spanvm_units::ViewId;
 
 use crate::data_disk::Digest;
-use crate::{Error, Size};
+use crate::{Error, Size, trusted};
 
 /// The name of an empty file that marks a folder whose removal has yet to be finished.
 const REMOVED: &str = "removed";
 /// How the name begins of the folder to which an earlier run has been moved.
 const KEPT: &str = "kept-";
+/// A run's record holds its command line, which Linux keeps far shorter than this.
+const MOST_RUN_BYTES: usize = 64 << 20;
 
 /// The folder of one guest.
 #[derive(Clone, Debug)]
@@ -88,6 +90,9 @@ pub(crate) struct Run {
     /// The view in which a client saw the guest end, if one did. Any replica of that view has every write.
     #[serde(default)]
     pub last_view: Option<ViewId>,
+    /// The view that the members were in when they were told to leave, if enough of them said so to rule out a later one.
+    #[serde(default)]
+    pub halted_view: Option<ViewId>,
     /// Whether it has had a generation and witnesses from its start, as no run of format version 1 has.
     #[serde(default)]
     pub is_witnessed: bool,
@@ -237,7 +242,10 @@ impl StateFolder {
     /// For a path that may be anything. Only a fault in reading it is an error.
     pub(crate) fn look_for_run(&self) -> Result<Option<Run>, Error> {
         let path = self.path.join("run.json");
-        let bytes = if_present(fs::read(&path)).map_err(Error::file("read", &path))?;
+        let read = |file: Option<File>| file.map(|file| trusted::read(&file, MOST_RUN_BYTES)).transpose();
+        let bytes = trusted::open(&path, File::options().read(true))
+            .and_then(read)
+            .map_err(Error::file("read", &path))?;
         Ok(bytes.and_then(|bytes| serde_json::from_slice(&bytes).ok()))
     }
 
