@@ -6,7 +6,9 @@
 drains and joins. Each folder is then kept, missing or put back, and the production `Evidence::newest_copies` judges them. A second search merges one node's folders across suspensions, for `Holdings::copy_of_share`.
 The three old rules are planted bugs, which it must catch. It has no client, so generations and witnesses are not searched, and it shows none of them to be needless.
 
-A proven copy must have every confirmed write, unless the history has a *twin*: an earlier loss of power that leaves the very same files, after which the disk must be given.
+A proven copy must have every confirmed write, unless the history has a *twin*: a loss of power that leaves the very same files, with no confirmed write missing.
+It comes earlier in the same history, or in one with no write since the backup. The second kind was added when the search found all replicas put back beside another member's later record.
+A rule could refuse both sides of that pair if it knew each folder's own view, which `Holdings` does not keep.
 
 **Options for the rule.**
 

@@ -10,7 +10,7 @@ use std::time::UNIX_EPOCH;
 use spanvm_acceptance::{Sandbox, repository};
 
 use crate::cluster::Cluster;
-use crate::{LIMIT, assert_progress_is_whole, protected_on, read, refused, spanvm, succeed};
+use crate::{LIMIT, assert_progress_is_whole, exits, protected_on, read, refused, spanvm, succeed};
 
 /// The fixture's guests write so many blocks of their disks.
 const BLOCKS: usize = 4;
@@ -143,7 +143,8 @@ fn root_disk_with_no_journal_is_whole_once_the_guest_has_told_of_its_results() {
         fs::write(path, progress).unwrap();
         succeed(sandbox, sandbox.spanvm("cp").args(["out", "saved"]));
         assert_eq!(read(sandbox, "saved/numbers").lines().count(), 3000);
-        refused(sandbox, sandbox.spanvm("cp").args(["--stale", "out", "unproven"]), "no journal");
+        let finished = exits(sandbox, sandbox.spanvm("cp").args(["--stale", "out", "unproven"]), 125);
+        assert!(finished.stderr.contains("no journal"), "{finished}");
     });
 }
 

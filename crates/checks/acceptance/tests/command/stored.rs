@@ -6,7 +6,9 @@ use spanvm_acceptance::{Process, Sandbox, Signal, signal};
 
 use crate::cluster::Cluster;
 use crate::members::{ENDLESS_WRITES, assert_flushed_writes_saved};
-use crate::{LIMIT, blank_disk, exits, on_host, protected_on, read, refused, start, succeed, toy};
+use crate::{
+    LIMIT, blank_disk, exits, on_host, protected_on, read, refused, start, succeed, toy, wait_until,
+};
 
 fn start_writer(sandbox: &Sandbox, flags: &str) -> Process {
     blank_disk(sandbox);
@@ -60,7 +62,11 @@ fn live_members_prove_the_disk_when_two_servers_stay_away() {
     let console = run.finish(LIMIT).stdout;
     cluster.nodes[2..4].iter().for_each(|node| signal(node.id(), Signal::STOP));
     cluster.nodes.drain(2..4);
-    succeed(&sandbox, sandbox.spanvm("recover-disk").args(["--to", "copy"]));
+    wait_until("the guest is frozen", || (sandbox.status()["state"] == "frozen").then_some(()));
+    // The members find that out one by one.
+    let recover = || sandbox.start(sandbox.spanvm("recover-disk").args(["--to", "copy"])).finish(LIMIT);
+    let finished = wait_until("all know", || Some(recover()).filter(|it| !it.stderr.contains("still lives")));
+    assert_eq!(finished.code, Some(0), "{finished}");
     succeed(&sandbox, sandbox.spanvm("stop").arg("--force"));
     assert_flushed_writes_saved(&sandbox, &console);
 }

@@ -1,7 +1,7 @@
 //! An exhaustive search of the proof that a copy is the newest: every short history, with any folders missing or put back.
 //!
 //! A proven copy must have every confirmed write. The only excuse is a *twin*: a loss of power earlier in the same history,
-//! which leaves the very same files, and after which the disk must be given.
+//! or in one with no write since the backup, which leaves the very same files, and after which the disk must be given.
 
 mod history;
 
@@ -61,7 +61,7 @@ impl Recovery<'_> {
 
     /// The disk must be given without any one member's folder, and from those of all replicas.
     fn has_twin(&self, history: &[Moment], writes: u32) -> bool {
-        (1..history.len()).any(|length| {
+        (1..=history.len()).any(|length| {
             let Moment { view, writes: confirmed, .. } = &history[length - 1];
             let is_missing =
                 |node: NodeId| self.fates[node.0 as usize] == Fate::Missing && !self.names_backup;
@@ -71,13 +71,29 @@ impl Recovery<'_> {
         })
     }
 
+    /// The history in which the guest wrote nothing after the backup.
+    fn without_later_writes(&self, history: &[Moment], events: &[Event]) -> Vec<Moment> {
+        let mut quiet = history[..=self.backup].to_vec();
+        let is_backup_used = self.names_backup || self.fates.contains(&Fate::PutBack);
+        for &event in
+            events.iter().skip(self.backup).filter(|it| is_backup_used && !matches!(it, Event::Write))
+        {
+            quiet.extend(quiet[quiet.len() - 1].after(event));
+        }
+        quiet
+    }
+
     /// A later choice is read only if the best is damaged. Two folders that are put back then look like a change that was cut short.
     fn check(&self, history: &[Moment], events: &[Event]) {
         let put_back = self.fates.iter().filter(|&&it| it == Fate::PutBack).count();
         let choices = if put_back + usize::from(self.names_backup) > 1 { 1 } else { usize::MAX };
         for writes in self.proven(history).into_iter().take(choices) {
             let is_whole = writes >= history[history.len() - 1].writes;
-            assert!(is_whole || self.has_twin(history, writes), "{LACKS_WRITES}: {events:?}, {self:?}");
+            let is_excused = || {
+                self.has_twin(history, writes)
+                    || self.has_twin(&self.without_later_writes(history, events), writes)
+            };
+            assert!(is_whole || is_excused(), "{LACKS_WRITES}: {events:?}, {self:?}");
         }
     }
 }
