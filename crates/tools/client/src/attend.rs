@@ -44,6 +44,7 @@ use crate::{Error, StateFolder, detach, ending, kernel_log, say, suspend, window
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
 /// How long the callers of forwarded ports have to take their last bytes, once the guest has ended.
 const CALLERS_PATIENCE: Duration = Duration::from_secs(60);
+const CUT_INPUT: &str = "the job's standard input may have been cut short, and no later client will know";
 
 /// How a client's part ends.
 enum Outcome {
@@ -271,6 +272,7 @@ impl Client {
     /// Ends a run whose guest has done its work. The root disk is freed only if the job has succeeded and left nothing there to want.
     fn finish(&mut self, run: &Run, streams: &Streams, status: u8, reported: u8) -> Result<u8, Error> {
         streams.tell_remarks();
+        streams.give_back_stdin();
         let shortfall = streams.shortfall().inspect(|shortfall| say(shortfall));
         let summary = summary::give(&self.state, run);
         // Whoever attaches to a detached job learns only what is on record.
@@ -333,6 +335,10 @@ impl Client {
                 let checks = self.check_local_nodes(run, &streams).and_then(|()| boot.check());
                 checks.err().map(Notice::Failed)
             };
+            if matches!(notice, Some(Notice::Signal(_) | Notice::Failed(Error::Suspended(_)))) {
+                // A full disk must not keep the signal from the job.
+                streams.doubt_end_of_input().unwrap_or_else(|error| say(error.with_advice(CUT_INPUT.into())));
+            }
             match (notice.or_else(lost), stopping.status_if_cut_short()) {
                 (None | Some(Notice::Finished(_)), None) if hands_over && streams.has_job_started() => {
                     return boot.check().map(|()| Outcome::HandedOver);
@@ -353,6 +359,7 @@ impl Client {
                 (Some(Notice::Stop(StopRequest { signal, .. })), _) => {
                     stopping.handle_order(signal, signal_status(signal))?
                 }
+                (Some(Notice::PipeClosed(consent)), _) => stopping.handle_closed_pipe(consent),
                 (Some(Notice::ReaderGone), _) => stopping.handle_reader_gone()?,
                 (Some(Notice::Escape(Escape::Stop)), _) => stopping.handle_order(SIGTERM, 0)?,
                 (Some(Notice::Escape(Escape::Detach)), _) => return Ok(Outcome::Detached(0)),
@@ -454,11 +461,11 @@ fn halted_early(log: &Path) -> Error {
 
 /// From now on, a signal waits for a [`Client`], and does not end the process before the guest is seen to.
 pub(crate) fn heed_signals() -> Result<Signals, Error> {
-    let heeded = [SIGINT, SIGTERM].into_iter().chain((!is_ignored(SIGHUP)).then_some(SIGHUP));
+    let heeded = [SIGHUP, SIGINT, SIGTERM].into_iter().filter(|&signal| !is_ignored(signal));
     Signals::new(heeded).map_err(Error::host("listen for signals"))
 }
 
-/// Under `nohup`, a hangup must stay ignored.
+/// A signal must stay ignored, as a hangup is under `nohup`, and Ctrl-C for a script's job in the background.
 fn is_ignored(signal: i32) -> bool {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     let mask =
