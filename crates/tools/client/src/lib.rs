@@ -73,6 +73,7 @@ mod suspend;
 mod target;
 mod tenure;
 pub mod terminal;
+mod trusted;
 mod visit;
 mod waiting;
 mod watch;
