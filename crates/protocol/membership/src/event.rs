@@ -69,6 +69,8 @@ pub enum FreezeReason {
     Silent(Vec<NodeId>),
     /// No member has answered this node lately, so it may have been dropped.
     LeaseLost,
+    /// A member has refused a message, as told here, and going back to a commit is no remedy.
+    Refusal(String),
 }
 
 /// Why a node is no longer a member, or did not become one.
@@ -90,6 +92,7 @@ impl fmt::Display for FreezeReason {
                 let (subject, verb) = if nodes.len() == 1 { ("node", "is") } else { ("nodes", "are") };
                 write!(f, "{subject} {} {verb} silent to some or all of the others", names.join(", "))
             }
+            Self::Refusal(account) => f.write_str(account),
             Self::LeaseLost => f.write_str("no other node has answered this one lately"),
         }
     }

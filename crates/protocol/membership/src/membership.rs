@@ -3,6 +3,8 @@
 //! Commits and views are announced only once the log has committed them and the ledger has found them
 //! valid. Nothing on the way from the last staged report to the commit waits for a tick.
 
+mod refusals;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -45,6 +47,8 @@ pub struct Membership {
     /// The leader, and its term, that this node's requests last went to.
     asked: Option<(NodeId, u64)>,
     next_beat_at: Duration,
+    /// The refusal that has frozen a guest with no log.
+    unlogged_refusal: Option<String>,
     /// What the node has been told.
     is_frozen: bool,
     is_quiescing: bool,
@@ -102,6 +106,7 @@ impl Membership {
             drain: None,
             asked: None,
             next_beat_at: now,
+            unlogged_refusal: None,
             is_frozen: false,
             is_quiescing: false,
             is_hurried: false,
@@ -311,6 +316,7 @@ impl Membership {
             Body::Disk(view, node, news) => self.propose(Command::Disk { view, node, news }),
             Body::Claim(view, is_met) => self.propose(Command::Claim { view, node: from, is_met }),
             Body::SecondParityLost(view) => self.propose(Command::SecondParityLost { view, node: from }),
+            Body::Refusal(view, account) => self.handle_refusal(from, view, account),
             Body::Dropped(departure) => self.leave(departure),
             Body::Farewell => {}
         }
@@ -518,7 +524,7 @@ impl Membership {
             return;
         }
         let should_quiesce = self.ledger().is_some_and(|ledger| ledger.quiescing);
-        if let Some(reason) = self.detector.freeze_reason() {
+        if let Some(reason) = self.freeze_reason() {
             if !std::mem::replace(&mut self.is_frozen, true) {
                 self.out.emit(Event::Freeze(reason));
             }

@@ -50,6 +50,8 @@ pub(crate) enum Body {
     Excuse,
     /// To the leader: a silent member is known to be gone. Whoever knows that repeats it.
     Gone(NodeId),
+    /// To the leader, or to all if there is no log: the sender has refused a message in this view.
+    Refusal(ViewId, String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

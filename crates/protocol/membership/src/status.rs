@@ -84,7 +84,7 @@ impl Membership {
     /// How things stand.
     pub fn status(&self) -> Status {
         let (log, ledger) = (self.log.as_ref(), self.ledger());
-        let freeze = self.view.as_ref().and_then(|_| self.detector.freeze_reason());
+        let freeze = self.view.as_ref().and_then(|_| self.freeze_reason());
         let silent = if let Some(FreezeReason::Silent(nodes)) = &freeze { nodes.clone() } else { Vec::new() };
         let state = self.state(freeze.is_some(), &silent);
         let mut voters: Vec<NodeId> = log.into_iter().flat_map(Log::voters).collect();
@@ -193,6 +193,7 @@ impl Membership {
             {
                 Some("The guest's output and writes wait until two nodes have marked its snapshot as spent. If that lasts, check their disks.".into())
             }
+            (_, Some(FreezeReason::Refusal(account)), _) => Some(self.describe_refusal(&account)),
             (State::Frozen, Some(ref reason @ FreezeReason::Silent(ref nodes)), _) if nodes.len() == 2 && self.can_spare(nodes) => {
                 let (links, first, second) = (self.describe_broken_links(), nodes[0], nodes[1]);
                 Some(format!(

@@ -36,6 +36,11 @@ impl<Part: Ord> Checkpoints<Part> {
         Ok(())
     }
 
+    /// The parts that this epoch has left here so far.
+    pub fn staged_parts(&self) -> impl Iterator<Item = &Part> {
+        self.staged.keys()
+    }
+
     /// That epoch has committed.
     pub fn commit(&mut self) {
         self.spares = std::mem::replace(&mut self.committed, std::mem::take(&mut self.staged));

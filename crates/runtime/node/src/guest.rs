@@ -438,9 +438,7 @@ impl Host for NodeHost {
         self.disks.submit(view, request.clone());
     }
 
-    fn handle_disk_message(&self, from: NodeId, message: &[u8]) {
-        if let Err(error) = self.disks.handle_message(from, message) {
-            tracing::error!("refused from node {from}: {error}");
-        }
+    fn handle_disk_message(&self, from: NodeId, message: &[u8]) -> Result<(), String> {
+        self.disks.handle_message(from, message).map_err(|error| error.to_string())
     }
 }

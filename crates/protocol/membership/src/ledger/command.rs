@@ -18,6 +18,8 @@ pub(crate) enum Command {
     Evict { view: ViewId, nodes: Vec<NodeId>, doubtful_disks: Vec<NodeId> },
     /// A silent member is known to be gone.
     Gone(NodeId),
+    /// A member has refused a message, and takes no further part in the view.
+    Refusal { view: ViewId, node: NodeId, account: String },
     /// A node asks to join. It starts to follow the log.
     Apply(Member),
     /// An applicant has caught up, and has been answered by every member.

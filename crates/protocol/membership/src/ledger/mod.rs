@@ -10,6 +10,7 @@ mod commits;
 mod disks;
 mod drain;
 mod parities;
+mod refusals;
 mod snapshots;
 mod survival;
 mod views;
@@ -45,6 +46,7 @@ pub(crate) struct Ledger {
     pub replicas: Replicas,
     pub admission: Admission,
     pub snapshots: Snapshots,
+    pub refusal: Option<refusals::Refusal>,
     pub planner: Planner,
     /// Whether a join or a drain may have left something to move.
     pub unsettled: bool,
@@ -62,6 +64,7 @@ impl Ledger {
             replicas: Replicas { current: first.replicas.clone(), is_refilling: false },
             admission: Admission::default(),
             snapshots: Snapshots::default(),
+            refusal: None,
             planner: Planner::new(&first),
             unsettled: false,
             quiescing: false,
@@ -99,6 +102,7 @@ impl Ledger {
             {
                 self.evict(&nodes, &doubtful_disks, changes);
             }
+            Command::Refusal { view, node, account } => self.note_refusal(view, node, account, changes),
             Command::Apply(member) if !self.knows(member.id) => {
                 self.admission.applicants.push(Applicant { member, admitted: false });
                 changes.push(Change::Applied(member));

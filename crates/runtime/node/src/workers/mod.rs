@@ -429,8 +429,5 @@ fn deliver(engine: &Engine, from: NodeId, bytes: &[u8]) -> Result<(), Refused> {
     if bytes == DOORBELL {
         return Ok(());
     }
-    engine.handle_message(from, bytes).map_err(|refused| {
-        tracing::error!("refused from node {from}: {refused}");
-        Refused
-    })
+    engine.handle_message(from, bytes).map_err(|_| Refused)
 }
