@@ -166,5 +166,7 @@ impl Host for Node {
     fn wake_clients(&self) {}
     fn record_handover(&self, _: Handover) {}
     fn submit_to_disks(&self, _: ViewId, _: &DiskRequest) {}
-    fn handle_disk_message(&self, _: NodeId, _: &[u8]) {}
+    fn handle_disk_message(&self, _: NodeId, _: &[u8]) -> Result<(), String> {
+        Ok(())
+    }
 }

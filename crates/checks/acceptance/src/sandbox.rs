@@ -4,7 +4,7 @@
 //! a sandbox starts inherits a mark in its environment, and the sandbox ends whatever bears that mark.
 
 use std::fs::{self, File};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -19,7 +19,11 @@ const MARK: &str = "SPANVM_ACCEPTANCE_SANDBOX";
 /// A guest is many busy processes, so a machine runs only one test for every so many cores.
 const CORES_PER_TEST: usize = 8;
 
-/// Owns a folder and every process started in it. Dropping it removes them all.
+const ALARMS: [&str; 2] = ["refused from node", "panicked"];
+/// How many folders deep in a sandbox a node's log may be.
+const LOG_DEPTH: usize = 3;
+
+/// Owns a folder and every process started in it. Dropping it removes them all, and fails the test if a node's log has an alarm.
 pub struct Sandbox {
     folder: TempDir,
     _turn: File,
@@ -74,12 +78,34 @@ impl Drop for Sandbox {
         loop {
             let processes = self.processes();
             if processes.is_empty() || Instant::now() > deadline {
-                return;
+                break;
             }
             processes.into_iter().for_each(|id| signal(id, Signal::KILL));
             thread::sleep(POLL);
         }
+        let alarms = alarms_under(self.folder.path(), LOG_DEPTH).join("\n");
+        match thread::panicking() {
+            true => eprintln!("{alarms}"),
+            false => assert!(alarms.is_empty(), "a node has refused a message or panicked:\n{alarms}"),
+        }
     }
+}
+
+/// The lines in nodes' logs that tell of a refused message or a panic. A test that causes one must remove the log.
+fn alarms_under(folder: &Path, depth: usize) -> Vec<String> {
+    let mut alarms = Vec::new();
+    for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+        let (path, Ok(kind)) = (entry.path(), entry.file_type()) else { continue };
+        if kind.is_dir() && depth > 0 {
+            alarms.extend(alarms_under(&path, depth - 1));
+        } else if kind.is_file() && entry.file_name().to_string_lossy().starts_with("node.log") {
+            let log = fs::read(&path).unwrap_or_default();
+            let log = String::from_utf8_lossy(&log);
+            let lines = log.lines().filter(|line| ALARMS.iter().any(|words| line.contains(words)));
+            alarms.extend(lines.map(|line| format!("{}: {line}", path.display())));
+        }
+    }
+    alarms
 }
 
 /// A node that is executing itself anew has a program, but for a moment no environment.

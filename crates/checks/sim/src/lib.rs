@@ -5,6 +5,7 @@
 //! from inside, and the [`client`] from outside. After the faults end, the guest must finish.
 
 mod client;
+mod damage;
 #[cfg(test)]
 mod fairness;
 mod faults;
@@ -75,6 +76,10 @@ pub struct Coverage {
     pub held_chunks: u64,
     /// Faults that were injected.
     pub faults: u64,
+    /// Damaged messages that were refused.
+    pub refusals: u64,
+    /// Runs that ended with every member frozen for those, and saying so.
+    pub frozen_by_refusals: u64,
     /// Views after the first.
     pub views: u64,
     /// Of those, the ones that rebuilt lost slabs from a stripe of several.
@@ -142,7 +147,15 @@ pub fn run(seed: u64, setup: Setup) -> Report {
 
 /// Runs one seed, with only some of the heuristics.
 pub fn run_with(seed: u64, setup: Setup, switches: Switches) -> Report {
-    world::World::new(seed, setup, switches).run()
+    run_damaged(seed, setup, switches, 0)
+}
+
+/// The same, with so many messages damaged after the first commit.
+pub fn run_damaged(seed: u64, setup: Setup, mut switches: Switches, messages: usize) -> Report {
+    switches.erratic_seed = switches.erratic_seed.map(|own| own ^ seed << 40);
+    let mut world = world::World::new(seed, setup, switches);
+    world.plan_damage(messages);
+    world.run()
 }
 
 impl fmt::Display for Report {
@@ -173,6 +186,8 @@ impl std::ops::AddAssign for Coverage {
         self.held_chunks += other.held_chunks;
         self.followed_loads += other.followed_loads;
         self.faults += other.faults;
+        self.refusals += other.refusals;
+        self.frozen_by_refusals += other.frozen_by_refusals;
         self.views += other.views;
         self.rebuilds += other.rebuilds;
         self.views_without_parity += other.views_without_parity;

@@ -31,22 +31,29 @@ struct Arguments {
     /// Keep moving the vCPUs to any nodes, as groups might have them.
     #[arg(long)]
     shuffle: bool,
+    /// Give each node random advice of its own on where the vCPUs should run.
     #[arg(long)]
+    erratic: bool,
+    /// Damage so many messages, which their receivers must refuse.
+    #[arg(long, default_value_t = 0)]
+    damage: usize,
     /// How many to run at once. The default is one for each core.
     #[arg(long)]
     threads: Option<usize>,
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, seeds, setup, mut without, lines, lending, shuffle, threads } = Arguments::parse();
-    without.lending = lending;
+    let Arguments { seed, seeds, setup, mut without, lines, lending, shuffle, erratic, damage, threads } =
+        Arguments::parse();
+    (without.lending, without.erratic_seed) = (lending, erratic.then_some(0));
     (without.lines, without.shuffles) = (lines, shuffle);
     let (next, failures, coverage) = (AtomicU64::new(0), AtomicU64::new(0), Mutex::new(Coverage::default()));
     let run_seeds = || {
         while let Some(number) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|&number| number < seeds) {
             // A broken invariant panics, and the message names the thread.
             let runner = thread::Builder::new().name(format!("seed {}", seed + number));
-            let running = runner.spawn(move || spanvm_sim::run_with(seed + number, setup, without));
+            let running =
+                runner.spawn(move || spanvm_sim::run_damaged(seed + number, setup, without, damage));
             let report = running.expect("the host can start a thread").join().expect("no invariant breaks");
             if report.violation.is_some() || seeds == 1 {
                 println!("{report}");

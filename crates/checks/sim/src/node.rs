@@ -61,11 +61,12 @@ impl Node {
         member: Member,
         clock: Skew,
         setup: Setup,
-        switches: Switches,
+        mut switches: Switches,
         most_meshed: usize,
         now: Duration,
         start: impl FnOnce(Arc<dyn Host>, Pool) -> Engine,
     ) -> Self {
+        switches.erratic_seed = switches.erratic_seed.map(|seed| seed ^ u64::from(member.id.0) << 32);
         let host = Arc::new(SimulatedHost {
             translates: member.id.0 % 2 == 1,
             cores: setup.cores.of(member.id),
@@ -199,5 +200,7 @@ impl Host for SimulatedHost {
         unreachable!("the guest has no disk; the disks have a simulator of their own");
     }
 
-    fn handle_disk_message(&self, _: NodeId, _: &[u8]) {}
+    fn handle_disk_message(&self, _: NodeId, _: &[u8]) -> Result<(), String> {
+        Ok(())
+    }
 }

@@ -45,6 +45,8 @@ pub(crate) struct World {
     pub nemesis: Nemesis,
     /// Packets for paused nodes.
     pub held: Vec<Packet>,
+    /// When to damage a message, with the next time last.
+    pub damage_at: Vec<Duration>,
     /// The newest view that any node has entered.
     pub view: View,
     pub entered_at: Duration,
@@ -80,6 +82,7 @@ impl World {
             network,
             nemesis,
             held,
+            damage_at: Vec::new(),
             view,
             entered_at: now,
             last_commit_of_two: None,
@@ -172,6 +175,10 @@ impl World {
                 self.coverage.frozen_for_good += 1;
                 break;
             }
+            if quiet_for > STALL_WATCH && self.is_frozen_by_refusal() {
+                self.coverage.frozen_by_refusals += 1;
+                break;
+            }
             ensure!(quiet_for < PATIENCE, "the guest has not finished {PATIENCE:?} after the last fault");
         }
         let peak = |counters: Counters| counters.peak_ram_pages + counters.peak_spilled_pages;
@@ -215,9 +222,14 @@ impl World {
             return Ok(());
         }
         *node.host.now.lock() = node.clock.host_time(self.now);
-        for frame in self.network.receive(&packet, &mut self.rng) {
+        for mut frame in self.network.receive(&packet, &mut self.rng) {
             self.fingerprint = FxBuildHasher.hash_one((self.fingerprint, self.now, &frame));
-            let taken = node.engine.handle_message(from, &frame);
+            let is_damaged = self.damages(to, &mut frame);
+            let taken = self.nodes[&to].engine.handle_message(from, &frame);
+            if is_damaged {
+                ensure!(taken.is_err(), "node {to} took a damaged message");
+                continue;
+            }
             taken.map_err(|refused| {
                 Violation(format!("node {to} refused from {from} on {lane:?}: {refused}"))
             })?;
@@ -307,9 +319,12 @@ impl World {
             return Err(Violation(format!("view {}: the disks have one replica", view.id)));
         }
         if view.id == self.view.id.next() {
-            // Only a guest with a second parity may leave a view in the midst of a rebuild.
+            // Only a refusal or a second parity lets a guest leave a view in the midst of a rebuild.
+            let may_be_undo = self.coverage.refusals > 0 && view.members.len() == self.view.members.len();
             view.check_follows(&self.view, true)
-                .or_else(|_| view.check_follows(&self.view, view.shape.tolerance.losses() == 1))
+                .or_else(|_| {
+                    view.check_follows(&self.view, view.shape.tolerance.losses() == 1 && !may_be_undo)
+                })
                 .map_err(|flaw| Violation(format!("view {}: {flaw}", view.id)))?;
         }
         let covered: BTreeSet<_> = view.stripes.iter().flat_map(|stripe| &stripe.slabs).collect();

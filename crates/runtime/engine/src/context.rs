@@ -14,7 +14,9 @@ use spanvm_sync::Mutex;
 use spanvm_units::{Access, Epoch, NodeId, ViewId};
 
 use crate::probe::Recordings;
+use crate::refusal::Refusals;
 use crate::turnover::Turnover;
+use crate::wire::Refused;
 use crate::{Counters, Host};
 
 pub(crate) struct Context {
@@ -31,6 +33,7 @@ pub(crate) struct Context {
     current_snapshot: AtomicU64,
     /// A staged epoch that membership has not heard of yet. Its lock comes before the stop-the-world lock, so it must wait.
     pub report: Mutex<Option<(ViewId, Epoch, Staged)>>,
+    pub refusals: Refusals,
     pub epochs: AtomicU64,
     pub meter: Meter,
     pub turnover: Turnover,
@@ -60,10 +63,20 @@ impl Context {
             frozen,
             current_snapshot: AtomicU64::new(0),
             report,
+            refusals: Refusals::default(),
             epochs,
             meter: Meter::default(),
             turnover: Turnover::default(),
             recordings: Recordings::default(),
+        }
+    }
+
+    /// This node has [refused](crate::refusal) a message while it was in a view.
+    pub fn refuse(&self, view: ViewId, from: NodeId, refused: &Refused) {
+        tracing::error!("refused from node {from}: {refused}");
+        if !matches!(refused, Refused::Stranger) {
+            self.refusals.note(view, from, refused);
+            self.alarm.ring_now();
         }
     }
 

@@ -96,13 +96,18 @@ impl Engine {
     }
 
     /// Takes a message from a peer. Those of one lane must be given in order, one at a time.
+    ///
+    /// If it is refused, the engine itself sees to it that its epoch never commits.
     pub fn handle_message(&self, from: NodeId, bytes: &[u8]) -> Result<(), Refused> {
-        match Envelope::decode(bytes)? {
+        match Envelope::decode(bytes).inspect_err(|why| self.refuse(from, why))? {
             Envelope::Membership(_) if self.cx.host.is_stuck(from) => {}
             Envelope::Membership(message) => {
                 self.consult(|membership, now| membership.handle_message(from, message, now))
             }
-            Envelope::Disks(message) => self.cx.host.handle_disk_message(from, message),
+            Envelope::Disks(message) => {
+                let taken = self.cx.host.handle_disk_message(from, message);
+                taken.map_err(Refused::ForDisks).inspect_err(|why| self.refuse(from, why))?;
+            }
             Envelope::Guest(stamp, message) => {
                 let taken = self.world.read().try_admit(from, stamp, message);
                 taken.unwrap_or_else(|| self.stop_world().admit(from, bytes))?;
@@ -234,6 +239,11 @@ impl Engine {
         self.group.lock().membership.is_protected()
     }
 
+    fn refuse(&self, from: NodeId, refused: &Refused) {
+        let inbox = self.world.read();
+        self.cx.refuse(inbox.guest.as_ref().map_or(ViewId(0), |guest| guest.view().id), from, refused);
+    }
+
     /// Running vCPUs are kicked, so that this does not wait for their slices to end.
     fn stop_world(&self) -> Stopped<'_, Inbox> {
         self.world.stop(|inbox| inbox.guest.iter().for_each(Dispatcher::kick_vcpus))
@@ -296,11 +306,14 @@ impl Engine {
     fn report_and_tick(&self, now: Duration) {
         let group = &mut *self.group.lock();
         let owes_news = self.cx.pool.logs().has_lost_a_log() && group.membership.report_lost_parity();
-        if let Some((view, epoch, staged)) = self.cx.report.lock().take_if(|_| !owes_news) {
+        if let Some((view, epoch, staged)) = self.cx.report.lock().take_if(|_| !owes_news)
+            && !self.cx.refusals.has_ended(view)
+        {
             group.membership.handle_staged(view, epoch, staged);
         }
         if now >= group.next_tick {
             group.next_tick = now + MEMBERSHIP_TICK;
+            self.cx.refusals.report(&mut group.membership);
             group.membership.set_overdue(self.cx.host.overdue_peer());
             group.membership.handle_tick(self.cx.host.now());
         }
@@ -327,7 +340,7 @@ impl Engine {
             if let Event::Dropped(departure) = event {
                 group.departure = Some(departure);
             }
-            self.apply(event);
+            self.apply(event, &group.membership);
             self.review_gate(group);
         }
         if !group.is_gate_set {
@@ -344,7 +357,7 @@ impl Engine {
         group.is_gate_set = self.with_guest(|guest| guest.review_gate(&group.membership)) == Some(true);
     }
 
-    fn apply(&self, event: Event) {
+    fn apply(&self, event: Event, membership: &Membership) {
         let host = &self.cx.host;
         match event {
             Event::Committed(epoch) => {
@@ -356,7 +369,10 @@ impl Engine {
             Event::Enter(view) => {
                 tracing::info!("entering view {}, of {} nodes", view.id, view.members.len());
                 let mut deferred = std::mem::take(&mut *self.deferred.lock());
-                self.stop_world().enter(&self.cx, view, &mut deferred);
+                let mut inbox = self.stop_world();
+                self.cx.refusals.handle_view(view.id, membership);
+                inbox.enter(&self.cx, view, &mut deferred);
+                drop(inbox);
                 *self.deferred.lock() = deferred;
             }
             Event::ProtectionChanged => {}

@@ -159,6 +159,6 @@ pub trait Host: Send + Sync {
     fn enter_view(&self, view: &View);
     /// Carries out a disk request, and later calls [`Engine::handle_disk_done`](crate::Engine::handle_disk_done).
     fn submit_to_disks(&self, view: ViewId, request: &DiskRequest);
-    /// Another node's disks sent this with [`wire::for_disks`](crate::wire::for_disks).
-    fn handle_disk_message(&self, from: NodeId, message: &[u8]);
+    /// Another node's disks sent this with [`wire::for_disks`](crate::wire::for_disks). An error says why it cannot be read.
+    fn handle_disk_message(&self, from: NodeId, message: &[u8]) -> Result<(), String>;
 }

@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use spanvm_membership::View;
-use spanvm_policy::{Crowd, Hosts, Placement, Policy};
+use spanvm_policy::{Arrangement, Crowd, Placement, Policy};
 use spanvm_profile::Count;
+use spanvm_sync::Mutex;
 use spanvm_units::{
     Epoch, GuestTime, Lane, LineNumber, NodeId, PAGE_BYTES, PAGE_LINES, PEEKED_PER_OWNED_LINE, PageNumber,
     VcpuId, line_cache_lines,
@@ -21,7 +22,7 @@ use crate::backend::Cpus;
 use crate::clock::Clock;
 use crate::context::Context;
 use crate::scheduler::{Rank, Scheduler, Task};
-use crate::wire::{Envelope, Message, Stamp};
+use crate::wire::{Envelope, Message, Refused, Stamp};
 
 /// This node, in one view.
 pub(crate) struct LocalNode {
@@ -34,12 +35,10 @@ pub(crate) struct LocalNode {
     pub scheduler: Scheduler,
     pub cpus: Cpus,
     pub policy: Policy,
-    placement: Placement,
-    /// The node that has every vCPU and lends their harts, if one does.
-    lender: Option<NodeId>,
+    arrangement: Arrangement,
+    /// What takes its place at the next cut, on every node.
+    due_move: Mutex<Option<Arrangement>>,
     pub crowd: Crowd,
-    /// Unless the vCPUs are gathered, or are where the view has them.
-    grouped_hosts: Option<Hosts>,
     /// The first epoch in which the vCPUs have been where they are.
     moved_in: Epoch,
     /// Only in a cluster that is too large for every node to mark every other: the peers that are owed a marker.
@@ -80,10 +79,9 @@ impl LocalNode {
             scheduler: Scheduler::new(&cx, &view, epoch, vcpus),
             cpus: Cpus::new(&cx, &view, vcpus, false),
             policy,
-            placement: None,
-            lender: None,
+            arrangement: Arrangement::default(),
+            due_move: Mutex::default(),
             crowd: Crowd::default(),
-            grouped_hosts: None,
             moved_in: Epoch(0),
             unmarked: is_large.then(|| view.peers_of(id).map(|peer| (peer, Default::default())).collect()),
             view,
@@ -101,6 +99,15 @@ impl LocalNode {
 
     pub fn is_frozen(&self) -> bool {
         self.cx.frozen.load(Relaxed)
+    }
+
+    /// Whether this node has [refused](crate::refusal) something in this view, and so takes no further part in it.
+    pub fn has_refused(&self) -> bool {
+        self.cx.refusals.has_ended(self.view.id)
+    }
+
+    pub fn refuse(&self, from: NodeId, refused: &Refused) {
+        self.cx.refuse(self.view.id, from, refused);
     }
 
     pub fn is_protected(&self) -> bool {
@@ -148,20 +155,20 @@ impl LocalNode {
 /// view says, and a new view starts with every vCPU where it says.
 impl LocalNode {
     pub fn placement(&self) -> Placement {
-        self.placement
+        self.arrangement.gathered_on
     }
 
     pub fn is_gathered(&self) -> bool {
-        self.placement.is_some()
+        self.arrangement.gathered_on.is_some()
     }
 
     pub fn is_gathered_here(&self) -> bool {
-        self.placement == Some(self.id)
+        self.arrangement.gathered_on == Some(self.id)
     }
 
     /// The node that has every vCPU, if one has.
     pub fn kernel_node(&self) -> Option<NodeId> {
-        self.lender.or(self.placement)
+        self.arrangement.lender.or(self.arrangement.gathered_on)
     }
 
     /// Whether no other node runs a hart just now.
@@ -170,22 +177,22 @@ impl LocalNode {
     }
 
     pub fn is_borrower(&self) -> bool {
-        self.lender.is_some_and(|lender| lender != self.id)
+        self.arrangement.lender.is_some_and(|lender| lender != self.id)
     }
 
     /// Where a hart goes from here, while harts are lent. That is this node itself for one that never leaves.
     pub fn loan_peer(&self, vcpu: VcpuId) -> Option<NodeId> {
-        self.lender.map(|lender| if lender == self.id { self.view.host_of(vcpu) } else { lender })
+        self.arrangement.lender.map(|lender| if lender == self.id { self.view.host_of(vcpu) } else { lender })
     }
 
     pub fn host_of(&self, vcpu: VcpuId) -> NodeId {
-        self.lender.unwrap_or_else(|| self.site_of(vcpu))
+        self.arrangement.lender.unwrap_or_else(|| self.site_of(vcpu))
     }
 
     /// Where steering has a vCPU's programs.
     pub fn site_of(&self, vcpu: VcpuId) -> NodeId {
-        let grouped = || Some(self.grouped_hosts.as_ref()?[vcpu.index()]);
-        self.placement.or_else(grouped).unwrap_or_else(|| self.view.host_of(vcpu))
+        let grouped = || Some(self.arrangement.grouped_hosts.as_ref()?[vcpu.index()]);
+        self.arrangement.gathered_on.or_else(grouped).unwrap_or_else(|| self.view.host_of(vcpu))
     }
 
     pub fn node_of(&self, part: Part) -> NodeId {
@@ -201,28 +208,47 @@ impl LocalNode {
         (0..self.view.shape.vcpus).map(VcpuId).filter(move |&vcpu| host(vcpu) == self.id)
     }
 
+    /// Decides where the vCPUs run after the next cut, if this node has the devices, and tells the others of any change.
+    ///
+    /// Its word goes ahead of its marker on the bulk lane. So every node has it before the epoch that is being staged can
+    /// commit, and no node cuts again before that.
+    pub fn decide_arrangement(&self) {
+        if self.view.devices != self.id {
+            return;
+        }
+        let advice = self.policy.placer.advice();
+        if advice != self.arrangement && advice.suits(&self.view) {
+            self.view.peers_of(self.id).for_each(|peer| self.send(peer, Message::Move(advice.clone())));
+            *self.due_move.lock() = Some(advice);
+        }
+    }
+
+    /// Takes the word of the node that decides.
+    pub fn handle_move(&self, from: NodeId, to: Arrangement) -> Result<(), Refused> {
+        let is_valid = from == self.view.devices && to.suits(&self.view) && !self.is_move_due();
+        is_valid.then(|| *self.due_move.lock() = Some(to)).ok_or(Refused::Misplaced("a move of the vCPUs"))
+    }
+
     /// Whether the next cut moves the vCPUs.
     pub fn is_move_due(&self) -> bool {
-        let (placement, hosts) = self.policy.placer.next();
-        placement != self.placement
-            || hosts != self.grouped_hosts
-            || self.policy.placer.next_lender() != self.lender
+        self.due_move.lock().is_some()
     }
 
     /// Makes that move, at the start of an epoch. It ends every task and every TLB.
     pub fn move_vcpus(&mut self) {
         let was_gathered = self.is_gathered();
-        ((self.placement, self.grouped_hosts), self.moved_in) = (self.policy.placer.next(), self.epoch);
-        self.lender = self.policy.placer.next_lender();
+        self.arrangement = self.due_move.get_mut().take().expect("a move is due");
+        self.moved_in = self.epoch;
         let cores = if self.cx.host.may_gather() { self.cx.host.cores() } else { 0 };
         self.crowd = Crowd::new(self.cx.switches.lending, cores);
-        tracing::debug!(gathered_on = ?self.placement, lender = ?self.lender, "the vCPUs move in epoch {}", self.epoch);
-        self.count(Count::Groupings, self.grouped_hosts.is_some().into());
+        let Arrangement { gathered_on, lender, .. } = self.arrangement;
+        tracing::debug!(?gathered_on, ?lender, "the vCPUs move in epoch {}", self.epoch);
+        self.count(Count::Groupings, self.arrangement.grouped_hosts.is_some().into());
         self.count(Count::Gatherings, self.is_gathered_here().into());
         let vcpus = self.vcpus().count();
         self.cpus = Cpus::new(&self.cx, &self.view, vcpus, self.is_gathered());
         self.scheduler = Scheduler::new(&self.cx, &self.view, self.epoch, vcpus);
-        self.policy.on_move(self.host_time(), was_gathered);
+        self.policy.on_move(self.host_time(), was_gathered, &self.arrangement);
     }
 
     /// The smallest of the members' budgets. What any of them may come to hold is sized by this.

@@ -11,7 +11,7 @@ use spanvm_board::sbi::{Fence, HartSet};
 use spanvm_chunks::Ticket;
 use spanvm_cpu::{Delegation, Progress};
 use spanvm_memory::{Compressed, Compressor, Frame, PageBytes, Pool};
-use spanvm_policy::{Hint, Report};
+use spanvm_policy::{Arrangement, Hint, Report};
 use spanvm_units::{Access, Epoch, GuestTime, Lane, NodeId, PAGE_BYTES, PageNumber, VcpuId, ViewId};
 use spanvm_vcpu::{Part, VcpuMessage};
 
@@ -24,13 +24,22 @@ pub(crate) const PIECE_BYTES: usize = 32 << 10;
 /// What a thread keeps of the memory in which it has encoded a long message.
 const KEPT_BUFFER_BYTES: usize = 1 << 20;
 
-/// Why a message was not taken. The guest is none the worse for it.
+/// Why a message was not taken. Unless a stranger sent it, its epoch is undone.
 #[derive(Debug, thiserror::Error)]
 pub enum Refused {
     /// It is not a message.
     #[error("a malformed message: {0}")]
     Malformed(#[from] postcard::Error),
-    /// It does not come from a member, or is about something that is not here.
+    /// It is for the disks, which cannot read it.
+    #[error("{0}")]
+    ForDisks(String),
+    /// It does not come from a member, and so is no part of any epoch.
+    #[error("a message from a node that is not a member")]
+    Stranger,
+    /// With it, an epoch would not save each vCPU and the devices exactly once.
+    #[error("the end of an epoch that does not save {0:?} exactly once")]
+    NotSavedOnce(Part),
+    /// It is about something that is not here.
     #[error("a message that has no place on this node: {0}")]
     Misplaced(&'static str),
     /// It breaks the rules of coherence.
@@ -102,6 +111,8 @@ pub(crate) enum Message<'a> {
     FromFarHome(VcpuId, Ticket, Answer),
     /// Between the kernel's node and the borrower of this vCPU's hart.
     Loan(VcpuId, LoanStep),
+    /// From the node with the devices: where the vCPUs run after the next cut.
+    Move(Arrangement),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -189,7 +200,7 @@ impl Message<'_> {
             Self::Marked(..) | Self::MarkersDue(..) => Lane::Urgent,
             Self::Delegation(_, _, Step::Return(_) | Step::Recall | Step::RunBoosted(_)) => Lane::Urgent,
             Self::Coherence(..) | Self::Lease(..) | Self::Delegation(..) => Lane::Pages,
-            Self::Checkpoint(..) | Self::Arrival(..) | Self::Restore(..) => Lane::Bulk,
+            Self::Checkpoint(..) | Self::Arrival(..) | Self::Restore(..) | Self::Move(_) => Lane::Bulk,
             Self::Hint(Hint::WorkingSet(_)) => Lane::Bulk,
             Self::Hint(_) => Lane::Urgent,
             Self::LinesForHome(..) | Self::LinesForHolder(..) => Lane::Pages,

@@ -3,8 +3,6 @@
 //! A program is known by its address space. While the vCPUs are not all gathered, one whose threads fight, and get no more done than
 //! one node could, becomes a *group* on a node of its own. The guest moves threads between vCPUs, so a group is whichever vCPUs
 //! run its program. One that could use more cores is dissolved now and then, to see if it still fights.
-//!
-//! Like [steering](crate::steering), this is the same on every node, and needs no message of its own.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -41,7 +39,7 @@ pub struct Activity {
     pub fighting: u32,
 }
 
-/// The groups, of which every node has an identical copy.
+/// The groups, as one node works them out.
 #[derive(Debug, Default)]
 pub struct Grouping {
     members: Vec<NodeId>,
@@ -85,7 +83,11 @@ impl Grouping {
         self.hosts.clone()
     }
 
-    /// Takes the busy vCPUs' activities in an epoch, in any order. Says whether a group has been formed.
+    pub(crate) fn members(&self) -> &[NodeId] {
+        &self.members
+    }
+
+    /// Takes the busy vCPUs' activities in an epoch. Says whether a group has been formed.
     pub fn handle_epoch(
         &mut self,
         elapsed: u64,

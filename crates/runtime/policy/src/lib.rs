@@ -6,6 +6,7 @@
 //!
 //! [`Policy`] is what a node has learned, and [`History`] is what one vCPU has done lately.
 
+mod arrangement;
 mod background;
 mod backoff;
 mod boost;
@@ -41,6 +42,7 @@ mod working_set;
 mod write_predictor;
 mod write_share;
 
+pub use arrangement::Arrangement;
 pub use background::{Backlog, LastLook, Staffing};
 pub use conflicts::Conflicts;
 pub use dirty_limit::Pressure;

@@ -1,14 +1,14 @@
 //! One node's part in choosing where the vCPUs run.
 //!
 //! Each node's marker carries its [`Report`] of the epoch. Every node adds up the same reports and gives them to the
-//! same [`Steering`] and [`Grouping`], so all decide alike, and all make the change at the following cut.
+//! same [`Steering`] and [`Grouping`], so each can tell when an epoch should end early. Only one node's advice is followed.
 
 use serde::{Deserialize, Serialize};
 use spanvm_sync::Mutex;
 use spanvm_units::{GuestTime, NodeId, View};
 
 use crate::lending::KernelStalls;
-use crate::{Activity, Grouping, Hosts, Offer, Placement, Steering, Switches, Tally, WINDOW_TICKS};
+use crate::{Activity, Arrangement, Grouping, Offer, Placement, Steering, Switches, Tally, WINDOW_TICKS};
 
 /// With more, even a trial of gathering takes seconds to give each vCPU a few slices.
 const MOST_GATHERED_PER_CORE: usize = 128;
@@ -181,15 +181,18 @@ impl Placer {
         self.tallies.lock().steering.calls_for_chunks()
     }
 
-    /// Where the vCPUs are to be after the next cut: gathered, or else on these hosts, or else where the view says.
-    pub fn next(&self) -> (Placement, Option<Hosts>) {
-        let tallies = self.tallies.lock();
-        (tallies.next, tallies.next.or(tallies.lender).is_none().then(|| tallies.grouping.hosts()).flatten())
-    }
-
-    /// The node that is then to have every vCPU, gathered or not, and to [lend](Lending) their harts.
-    pub fn next_lender(&self) -> Option<NodeId> {
-        self.tallies.lock().lender
+    /// Where this node would have the vCPUs after the next cut.
+    pub fn advice(&self) -> Arrangement {
+        let Tallies { next, lender, grouping, .. } = &*self.tallies.lock();
+        if let Some(seed) = self.switches.erratic_seed {
+            return Arrangement::at_random(
+                seed ^ (self.since.0 / WINDOW_TICKS),
+                grouping.members(),
+                self.vcpus,
+            );
+        }
+        let grouped_hosts = grouping.hosts().filter(|_| next.or(*lender).is_none());
+        Arrangement { gathered_on: *next, lender: *lender, grouped_hosts }
     }
 
     /// Whether the running epoch may lead to a move, and so should end soon.
@@ -203,7 +206,7 @@ impl Placer {
         if lately.elapsed >= WINDOW_TICKS && !awaits {
             (tallies.lately, tallies.lately_since) = (Tally::default(), now);
         }
-        awaits
+        awaits || self.switches.erratic_seed.is_some()
     }
 }
 

@@ -22,8 +22,9 @@ use crate::time_slicing::{HotPages, WriteStreak};
 use crate::timesheet::{Between, Timesheet};
 use crate::write_predictor::{RecentLoads, WritePredictor};
 use crate::{
-    Account, Cpu, Ending, Grain, Grains, Guess, Heuristic, Lending, LineUse, Offer, Outings, PinHold, Placer,
-    Quantum, RecoveryGrace, SliceAdvice, Streams, Switches, Tally, TimerHold, WorkingSet, WriteShare,
+    Account, Arrangement, Cpu, Ending, Grain, Grains, Guess, Heuristic, Lending, LineUse, Offer, Outings,
+    PinHold, Placer, Quantum, RecoveryGrace, SliceAdvice, Streams, Switches, Tally, TimerHold, WorkingSet,
+    WriteShare,
 };
 
 /// An instruction may need two lines, and only one is kept for it. So one that has missed so often asks for pages.
@@ -198,17 +199,17 @@ impl Policy {
     }
 
     /// The vCPUs have moved between nodes.
-    pub fn on_move(&mut self, now: Duration, was_gathered: bool) {
-        self.grains.on_move(self.placer.next().0.is_some());
-        match self.placer.next().0 {
+    pub fn on_move(&mut self, now: Duration, was_gathered: bool, to: &Arrangement) {
+        self.grains.on_move(to.gathered_on.is_some());
+        match to.gathered_on {
             Some(_) => self.grains.renting.on_gathering(self.placer.calls_for_pages()),
             None if !was_gathered => {}
             None => self.grains.renting.on_spreading(self.placer.last_tally().relies_on_lines, now),
         }
-        if was_gathered || self.placer.next().0.is_some() {
+        if was_gathered || to.gathered_on.is_some() {
             (self.contested, self.hot_pages, self.grains.splits) = Default::default();
         }
-        self.grains.splits.skips_trials = self.placer.next_lender().is_some();
+        self.grains.splits.skips_trials = to.lender.is_some();
     }
 
     /// An epoch ends for a vCPU.

@@ -147,7 +147,7 @@ pub struct Offer {
 /// The node that runs every vCPU, or `None` for the nodes that the view names.
 pub type Placement = Option<NodeId>;
 
-/// The choice between gathering and spreading, of which every node has an identical copy.
+/// The choice between gathering and spreading, as one node works it out.
 #[derive(Debug, Default)]
 pub struct Steering {
     /// Whether spread vCPUs cannot run chunks, so that the rules for those do not apply.

@@ -78,6 +78,8 @@ pub struct Switches {
     pub lending: Lending,
     /// Whether the vCPUs keep moving to any nodes, as groups might have them. This is for tests.
     pub shuffles: bool,
+    /// With a seed, all advice on where the vCPUs should run is random. This is for the simulator.
+    pub erratic_seed: Option<u64>,
 }
 
 /// A name that is not in [`Heuristic::ALL`].
@@ -91,8 +93,13 @@ fn names() -> String {
 
 impl Switches {
     /// No heuristic at all.
-    pub const ALL_OFF: Self =
-        Self { off: u64::MAX, lines: LineUse::Never, lending: Lending::Never, shuffles: false };
+    pub const ALL_OFF: Self = Self {
+        off: u64::MAX,
+        lines: LineUse::Never,
+        lending: Lending::Never,
+        shuffles: false,
+        erratic_seed: None,
+    };
 
     /// All but those that `SPANVM_WITHOUT` names.
     pub fn from_environment() -> Result<Self, UnknownHeuristic> {

@@ -102,7 +102,7 @@ fn kernel_whose_misses_take_milliseconds_is_gathered_however_fast_its_programs_r
         (0..10).any(|_| {
             policy.placer.on_report(spanvm_policy::Report { tally, activities: Vec::new() });
             policy.placer.decide(false);
-            policy.placer.next().0.is_some()
+            policy.placer.advice().gathered_on.is_some()
         })
     };
     assert_eq!([gathers(3000), gathers(300)], [true, false]);

@@ -32,7 +32,7 @@ fn gathers_after_a_stall(vcpus: u16, is_repairing: bool) -> bool {
     };
     placer.on_report(Report { tally, ..Report::default() });
     placer.decide(false);
-    placer.next().0 == Some(NODE)
+    placer.advice().gathered_on == Some(NODE)
 }
 
 #[test]

@@ -6,12 +6,12 @@
 mod markers;
 mod saved;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use spanvm_membership::Staged;
 use spanvm_policy::Heuristic;
-use spanvm_policy::{Report, WINDOW_TICKS};
+use spanvm_policy::{Arrangement, Report, WINDOW_TICKS};
 use spanvm_profile::Count;
 use spanvm_protection::{
     self as protection, Awaited, Epochs, Pace, ReadWindow, RepairProgress, StagedShard, Step,
@@ -44,6 +44,8 @@ pub(crate) enum Event<'a> {
     Marked(Lane, &'a [NodeId], Option<Report>),
     MarkersDue(Lane, u32, Option<Report>),
     ShardStaged(StagedShard),
+    /// A node says where the vCPUs run after the next cut.
+    Move(NodeId, Arrangement),
     /// A node has staged an epoch of an unprotected guest.
     PeerStaged,
     Committed(Epoch),
@@ -267,6 +269,10 @@ impl Checkpoints {
                 epochs.handle_shard_staged(is_whole);
                 state.read_pages += read_pages;
             }
+            Event::Move(..) if epochs.staging().is_none() => {
+                return Err(Refused::Misplaced("a move after its commit"));
+            }
+            Event::Move(from, to) => node.handle_move(from, to)?,
             Event::PeerStaged => state.count_report(node, out)?,
             Event::Committed(epoch) => state.commit(epoch, out),
         }
@@ -309,6 +315,7 @@ impl State {
                 let have_moved = node.crossing(self.epochs.committed().next()) == Crossing::Move;
                 self.staged_time = node.now();
                 let tally = node.policy.placer.decide(have_moved);
+                node.decide_arrangement();
                 node.policy.on_tally(&tally);
                 self.repair.handle_count(tally.pages_to_repair, node.host_time());
                 self.pace.handle_busiest_writer(tally.written_pages);
@@ -319,6 +326,9 @@ impl State {
             }
             Step::SendBulkMarkers => self.markers.send(node, &mut self.epochs, Lane::Bulk, None),
             Step::Report { epoch, whole } if node.is_protected() => {
+                if let Some(part) = self.missaved_part(node) {
+                    return node.refuse(node.id, &Refused::NotSavedOnce(part));
+                }
                 self.is_whole = whole;
                 let staged = Staged { whole, quiesced: self.is_quiesced };
                 *node.cx.report.lock() = Some((node.view.id, epoch, staged));
@@ -335,9 +345,11 @@ impl State {
     fn send_checkpoints(&mut self, node: &LocalNode, have_moved: bool, out: &mut Vec<Effect>) {
         for (part, saved) in std::mem::take(&mut self.saving) {
             let host = if let Part::Vcpu(vcpu) = part { node.view.host_of(vcpu) } else { node.view.devices };
-            for keeper in node.view.keepers_of(host) {
+            let is_left_out = part == Part::Vcpu(VcpuId(1)) && is_planted_now("unsaved-vcpu", node);
+            for keeper in node.view.keepers_of(host).filter(|_| !is_left_out) {
                 encode_in_pieces(&saved, |offset, piece| match keeper == node.id {
-                    true => self.kept.parts.stage(part, offset, piece).expect("a part is saved once"),
+                    true if self.kept.parts.stage(part, offset, piece).is_ok() => {}
+                    true => node.refuse(node.id, &Refused::NotSavedOnce(part)),
                     false => node.send(keeper, Message::Checkpoint(part, offset, piece)),
                 });
             }
@@ -353,6 +365,21 @@ impl State {
             }
         }
         out.extend(have_moved.then_some(Effect::CrossingDone));
+    }
+
+    /// A part that this node should keep of the epoch and lacks, or has and should not. A second copy is refused as it comes.
+    ///
+    /// Every keeper checks this before it reports, so each commit saves each part exactly once. A panic would end all of a
+    /// part's keepers together, and the last commit with them.
+    fn missaved_part(&self, node: &LocalNode) -> Option<Part> {
+        let view = &node.view;
+        let vcpus = (0..view.shape.vcpus).map(VcpuId).map(|vcpu| (Part::Vcpu(vcpu), view.host_of(vcpu)));
+        let due: BTreeSet<Part> = vcpus
+            .chain([(Part::Devices, view.devices)])
+            .filter(|&(_, host)| view.keepers_of(host).any(|keeper| keeper == node.id))
+            .map(|(part, _)| part)
+            .collect();
+        due.symmetric_difference(&self.kept.parts.staged_parts().copied().collect()).next().copied()
     }
 
     fn count_report(&mut self, node: &LocalNode, out: &mut Vec<Effect>) -> Result<(), Refused> {
@@ -376,4 +403,9 @@ impl State {
             out.push(Effect::Commit(epoch));
         }
     }
+}
+
+/// Whether a bug is planted, and this is the epoch of the first view in which it strikes.
+fn is_planted_now(bug: &str, node: &LocalNode) -> bool {
+    spanvm_planted::planted(bug) && node.view.resume.is_none() && node.epoch == Epoch(5)
 }

@@ -2,7 +2,7 @@
 //!
 //! Most messages are of the present view and epoch, and go straight through while the world runs. Of the rest:
 //!
-//! - one from an older view is dropped;
+//! - one from an older view is dropped, as is any that follows a [refusal](crate::refusal) in its view;
 //! - one from a newer view waits until this node has entered that view and has all of its parts;
 //! - one from a later epoch makes this node cut first.
 
@@ -53,12 +53,17 @@ impl Inbox {
         }
         let is_current =
             stamp.view == guest.view().id && is_in_open_epoch(guest, stamp) && !guest.is_restoring();
-        (is_current && guest.view().member(from).is_some())
-            .then(|| guest.handle_message(from, stamp, message))
+        (is_current && guest.view().member(from).is_some()).then(|| {
+            guest.handle_message(from, stamp, message).inspect_err(|why| guest.node.refuse(from, why))
+        })
     }
 
     /// Takes any message about the guest.
     pub fn admit(&mut self, from: NodeId, bytes: &[u8]) -> Result<(), Refused> {
+        self.sort(from, bytes).inspect_err(|why| self.guest.iter().for_each(|it| it.node.refuse(from, why)))
+    }
+
+    fn sort(&mut self, from: NodeId, bytes: &[u8]) -> Result<(), Refused> {
         let Envelope::Guest(stamp, message) = Envelope::decode(bytes)? else {
             unreachable!("the engine sorts messages")
         };
@@ -66,9 +71,7 @@ impl Inbox {
             return Ok(());
         }
         match (self.guest.as_mut().filter(|guest| guest.view().id == stamp.view), message) {
-            (Some(guest), _) if guest.view().member(from).is_none() => {
-                Err(Refused::Misplaced("not a member"))
-            }
+            (Some(guest), _) if guest.view().member(from).is_none() => Err(Refused::Stranger),
             (Some(guest), Message::Restore(part, piece, is_last)) => {
                 guest.restore_piece(part, piece, is_last).map(|()| self.start_if_restored())
             }
@@ -106,7 +109,9 @@ impl Inbox {
     }
 
     fn is_stale(&self, stamp: Stamp) -> bool {
-        self.guest.as_ref().is_some_and(|guest| stamp.view < guest.view().id)
+        self.guest
+            .as_ref()
+            .is_some_and(|guest| stamp.view < guest.view().id || guest.node.cx.refusals.has_ended(stamp.view))
     }
 
     fn start_if_restored(&mut self) {
@@ -119,9 +124,8 @@ impl Inbox {
     /// Tries the early messages again. Those that are still early come back, in the same order.
     fn admit_early(&mut self) {
         for (from, bytes) in std::mem::take(&mut self.early) {
-            if let Err(refused) = self.admit(from, &bytes) {
-                tracing::error!("refused from node {from}: {refused}");
-            }
+            // `admit` has acted on any refusal.
+            let _ = self.admit(from, &bytes);
         }
     }
 }

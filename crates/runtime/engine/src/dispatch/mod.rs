@@ -141,6 +141,7 @@ impl Dispatcher {
             Message::Report(report) => self.stage(Event::Marker(Lane::Urgent, Some(report))),
             Message::Marked(lane, peers, report) => self.stage(Event::Marked(lane, &peers, report)),
             Message::MarkersDue(lane, count, report) => self.stage(Event::MarkersDue(lane, count, report)),
+            Message::Move(to) => self.stage(Event::Move(from, to)),
             Message::Staged => self.stage(Event::PeerStaged),
             Message::Committed(epoch) if !node.is_protected() && epoch < node.epoch => {
                 self.stage(Event::Committed(epoch))
@@ -199,7 +200,7 @@ impl Dispatcher {
     /// stopped for [`Dispatcher::handle_time_stopped`].
     pub fn handle_time(&self, now: Duration) -> bool {
         let node = &self.node;
-        if node.is_frozen() || self.is_restoring() {
+        if node.is_frozen() || node.has_refused() || self.is_restoring() {
             return false;
         }
         if !node.clock.renew(now) {
@@ -275,6 +276,7 @@ impl Dispatcher {
     fn guest_may_run(&self) -> bool {
         let is_frozen = self.node.is_frozen() && !spanvm_planted::planted("no-freeze");
         !(is_frozen
+            || self.node.has_refused()
             || self.is_quiescing()
             || self.is_restoring()
             || self.vcpus.are_arriving()

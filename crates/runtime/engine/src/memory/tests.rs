@@ -112,20 +112,25 @@ fn any_number_of_requests_for_lines_is_answered_in_batches_that_fit_a_frame() {
 
 #[test]
 fn a_line_that_was_written_in_a_committed_epoch_is_refused() {
-    let home = Home::boot();
-    home.hear_of_line(RUNNING, Record::Request(Need::Write, Words::ALL)).unwrap();
+    let home = || {
+        let home = Home::boot();
+        home.hear_of_line(RUNNING, Record::Request(Need::Write, Words::ALL)).unwrap();
+        home
+    };
     for record in [Record::WriteBack(Words::ALL, &[2; _]), Record::Release(Words::NONE, Some(&[2; _]))] {
-        assert!(home.hear_of_line(COMMITTED, record).is_err());
+        assert!(home().hear_of_line(COMMITTED, record).is_err());
     }
-    home.hear_of_line(RUNNING, Record::Release(Words::NONE, Some(&[2; _]))).unwrap();
+    home().hear_of_line(RUNNING, Record::Release(Words::NONE, Some(&[2; _]))).unwrap();
 }
 
 #[test]
 fn a_page_that_was_written_in_a_committed_epoch_is_refused() {
-    let home = Home::boot();
-    let page = home.pages().next().unwrap();
-    let hear = |epoch, message| home.hear(epoch, Message::Coherence(page, message));
-    hear(RUNNING, Coherence::Request(Request { access: Access::Write, claim: Claim::Ordinary })).unwrap();
+    let hear = |epoch, message| {
+        let (home, request) = (Home::boot(), Request { access: Access::Write, claim: Claim::Ordinary });
+        let page = home.pages().next().unwrap();
+        home.hear(RUNNING, Message::Coherence(page, Coherence::Request(request))).unwrap();
+        home.hear(epoch, Message::Coherence(page, message))
+    };
     assert!(hear(COMMITTED, Coherence::Release(None, Content::Zero)).is_err());
     assert!(hear(RUNNING, Coherence::WriteBack { content: Content::Zero, is_dormant: false }).is_err());
     hear(RUNNING, Coherence::Release(None, Content::Zero)).unwrap();
@@ -212,5 +217,7 @@ impl Host for Sent {
         self.1.fetch_add(1, Relaxed);
     }
     fn submit_to_disks(&self, _: ViewId, _: &DiskRequest) {}
-    fn handle_disk_message(&self, _: NodeId, _: &[u8]) {}
+    fn handle_disk_message(&self, _: NodeId, _: &[u8]) -> Result<(), String> {
+        Ok(())
+    }
 }
