@@ -10,7 +10,18 @@
 | An overlay for every form | Overlayfs does not notice changes under it. A job that edits its own unpacked container between two commands would read old files, with status 0. Not built. |
 | A folder that can be written is its own root, and the rest get an overlay | Chosen. Writes in such a folder already landed there. |
 
-Mount points are now made in that root. One for a file is a socket, so that neither `cp` nor the search for a job's work takes it for an empty file. What the container has by that name is renamed, not removed.
+Mount points are now made in that root. One for a file is a socket, so that neither `cp` nor the search for a job's work takes it for an empty file.
+
+Our first form left a share's overlay mounted, and renamed what stood in a mount point's way. A separate review broke both within minutes: see [shared-container-goes-stale](bugs/shared-container-goes-stale.md) and
+[container-on-a-disk-loses-its-links](bugs/container-on-a-disk-loses-its-links.md).
+
+## Links
+
+| Option | |
+|---|---|
+| Enter each container again at the job's end, and follow links there | Built, and removed. It delivered a link to `$HOME`, but a second entry is not the first: mounts are gone, disks are read-only, and shares need a client. The review found five bugs in it. |
+| Keep each command's mount namespace | Its mounts would outlive the job's own `umount`. Not built. |
+| Note what each command was shown, and leave out a link that may have led into a container | Chosen. It mounts and writes nothing at the end. Such a link gives 125, and the disk is kept. |
 
 ## Variables
 

@@ -14,6 +14,10 @@ struct Deaf;
 
 impl Witness for Deaf {
     fn handle_link_leading_out(&self, _: &std::path::Path, _: &std::path::Path) {}
+    fn passes_errors(&self) -> bool {
+        false
+    }
+
     fn handle_failed_read(&self, _: &std::path::Path, _: &io::Error) {}
 }
 
@@ -26,7 +30,7 @@ libfuzzer_sys::fuzz_target!(|requests: Vec<(u8, u8, u16, Vec<u8>)>| {
     symlink("..", shared.join("b")).unwrap();
     symlink("../c", shared.join("c")).unwrap();
     let place = Place::parse("--share", &shared).unwrap();
-    let files = HostFiles::new(vec![place], &[], &root.path().join("names"), Deaf).unwrap();
+    let files = HostFiles::new(vec![place], Vec::new(), &[], &root.path().join("names"), Deaf).unwrap();
     // Every number that a reply has begun with is tried as a node.
     let mut nodes = vec![1u64];
     for (opcode, node, room, body) in requests {

@@ -6,8 +6,8 @@
 
 **Cause.** The runner followed links in its own root. So did `cp` from a kept disk.
 
-**Fix.** The results of a command that ran wholly in one container are read from inside it. Otherwise nobody knows in which root a link was made, so one that an entered container follows to another file is left out, with 125. `cp` from a kept disk has no mounts to go by, so once a container has been entered it follows links only within `/job` and `/tmp`.
+**Fix.** A link that may have led to a container's file [is left out](../one-root.md#links), with 125. `cp` from a kept disk has no mounts to go by, so once a container has been entered it follows links only within `/job` and `/tmp`.
 
-**Cost.** A job that uses `in-container`, and links to a file of the guest's that the container has too, now exits with 125 and keeps its disk.
+**Cost.** A job that links to a file of the guest's which a container has too now exits with 125, and keeps its disk.
 
 **Test.** `tests/defects/programs/container-link-gives-the-guests-file`, and `containers::link_that_a_container_would_follow_elsewhere_is_no_success`.

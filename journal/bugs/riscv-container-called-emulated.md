@@ -4,9 +4,9 @@
 
 **How it showed.** The client warned of a slow job.
 
-**Cause.** The emulator was unpacked before any container or `chroot`, since its handler could not be reached from there.
+**Cause.** The emulator was unpacked before any container, since its handler could not be reached from there.
 
-**Fix.** The kernel holds the handler open, and its child returns to the guest's root to unpack. The wrapper of `chroot` is gone.
+**Fix.** The kernel holds the handler open, and its child returns to the guest's root to unpack.
 
 **Cost.** In a container too, the guest's first x86-64 program must now be run by root.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A folder that cannot be written gets one too. The kernel in an image of 0.1.0 has no overlayfs, and copies the folder.
 
-**Cost.** The overlay stays mounted, so a name that it has looked up does not follow later changes on the host.
+**Cost.** That of [shared-container-goes-stale](shared-container-goes-stale.md).
 
 **Test.** `tests/defects/programs/shared-root-is-read-only`.

@@ -5,12 +5,12 @@
 
 #include <errno.h>
 #include <fcntl.h>
+#include <sched.h>
 #include <stdarg.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/file.h>
 #include <sys/mount.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include "container.h"
@@ -46,39 +46,6 @@ int lock_folder(const char *path) {
     return folder;
 }
 
-// A name that a folder keeps whatever is written in it.
-static char *identify(const char *folder) {
-    struct stat status;
-    require(stat(folder, &status) == 0, folder);
-    return format("%ju-%ju", (uintmax_t)status.st_dev, (uintmax_t)status.st_ino);
-}
-
-// Makes `root` in the current folder. Overlayfs parses its options, so they hold none of the user's names.
-static void make_overlay(const char *folder) {
-    make_parents("changes/");
-    make_parents("work/");
-    make_parents("root/");
-    unlink("image");
-    require(symlink(folder, "image") == 0, folder);
-    if (mount("overlay", "root", "overlay", 0, "lowerdir=image,upperdir=changes,workdir=work,redirect_dir=on") == 0)
-        return;
-    // The kernel in an image of format 1 has no overlayfs.
-    require(errno == ENODEV && run_tool((char *[]){"/usr/bin/cp", "-a", "image/.", "root", NULL}, -1), "an overlay");
-}
-
-static char *open_read_only(const char *folder) {
-    char *opened = format(CONTAINERS "/%s/", identify(folder));
-    make_parents(opened);
-    int lock = lock_folder(opened);
-    require(fchdir(lock) == 0, opened);
-    if (access("ready", F_OK) != 0) {
-        make_overlay(folder);
-        require(mkdir("ready", 0755) == 0, opened);
-    }
-    close(lock);
-    return format("%sroot", opened);
-}
-
 // Also opens the list of the image's variables.
 static char *open_packed(char *source, FILE **variables) {
     if (access(OPENER, F_OK) != 0)
@@ -92,13 +59,6 @@ static char *open_packed(char *source, FILE **variables) {
     require(fscanf(answer, "%ms", &opened) == 1, source);
     require((*variables = fopen(format("%s/variables", opened), "re")), opened);
     return format("%s/root", opened);
-}
-
-static void note_entry(const char *root) {
-    char *link = format(ENTERED "/%s", identify(root)), *partial = format(CONTAINERS "/entering-%d", getpid());
-    make_parents(link);
-    unlink(partial);
-    require(symlink(root, partial) == 0 && rename(partial, link) == 0, link);
 }
 
 _Noreturn void run_in_container(char **arguments) {
@@ -115,9 +75,12 @@ _Noreturn void run_in_container(char **arguments) {
     require(start, "the current folder");
     if (access(format("%s/.", source), F_OK) != 0 || access(format("%s/oci-layout", source), F_OK) == 0)
         root = open_packed(source, &variables);
-    else if (access(source, W_OK) != 0)
-        root = open_read_only(source);
-    note_entry(root);
+    note_containers_folder(root);
+    // The command would not see it mounted later, when the emulator is first needed.
+    require(run_tool((char *[]){"/usr/lib/spanvm/describe-x86-64", NULL}, -1), "/proc/cpuinfo");
+    require(unshare(CLONE_NEWNS) == 0 && mount(NULL, "/", NULL, MS_REC | MS_PRIVATE, NULL) == 0, "the mounts");
+    if (access(root, W_OK) != 0)
+        root = open_read_only(root);
     enter_root(root, source, start);
     take_images_variables(root, variables);
     if (getenv("HOME"))

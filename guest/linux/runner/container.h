@@ -3,14 +3,18 @@
 
 #include "runner.h"
 
-// Has a link to the root of each container that a command has entered.
-#define ENTERED CONTAINERS "/entered"
-
 // container.c
 void require(bool is_done, const char *subject);
 _Noreturn void refuse(const char *reason);
 __attribute__((format(printf, 1, 2))) char *format(const char *pattern, ...);
 int lock_folder(const char *path);
+
+// container_links.c
+void note_binding(const char *path);
+void note_containers_folder(const char *folder);
+
+// container_overlay.c
+char *open_read_only(const char *folder);
 
 // container_mounts.c
 void enter_root(const char *root, const char *source, const char *start);

@@ -1,91 +1,118 @@
 // A link that a command made in a container leads to that container's file, and not to the guest's of the same name.
+//
+// Nobody knows where a link was made, and a command's mounts end with it. So each command notes what it was shown, and a link
+// is followed only if it cannot have led to a container's file.
 
+#include <argz.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <limits.h>
 #include <linux/openat2.h>
-#include <pthread.h>
-#include <sched.h>
 #include <stdlib.h>
-#include <sys/socket.h>
+#include <string.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include "container.h"
 
-// The roots, other than the current one, in which a link may have been made.
-static int *roots, root_count = -1;
+// ENTERED has notes that each end in a zero: a path that was bound, or a folder of a container's after its device and inode.
+#define FOLDER_NOTE "%ju-%ju"
 
-// A child enters the container, and keeps its mounts for as long as this process lives. Returns -1 if the job has removed it.
-static int open_root(const char *name) {
-    char path[sizeof ENTERED + 256], sign;
-    sprintf(path, ENTERED "/%s", name);
-    char *root = realpath(path, NULL);
-    if (!root && errno == ENOENT)
-        return -1;
-    int ends[2];
-    pid_t child = root && socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) == 0 ? fork() : -1;
-    if (child < 0)
-        fail("enter", path);
-    close(ends[child > 0]);
-    if (child == 0) {
-        enter_root(root, root, "/");
-        _exit(write(ends[1], "", 1) != 1 || read(ends[1], &sign, 1) != 0);
-    }
-    sprintf(path, "/proc/%d/root", child);
-    errno = ECANCELED;
-    int fd = read(ends[0], &sign, 1) == 1 ? open(path, O_PATH | O_CLOEXEC) : -1;
-    if (fd < 0)
-        fail("follow links in the container", root);
-    free(root);
-    return fd;
+enum { MOST_LINKS = 40 };
+
+static char *notes;
+static size_t notes_bytes;
+
+static bool load_notes(void) {
+    FILE *file = fopen(ENTERED, "re");
+    if (!file)
+        return errno == ENOENT;
+    char *note = NULL;
+    for (size_t capacity = 0; getdelim(&note, &capacity, 0, file) > 0;)
+        if (argz_add(&notes, &notes_bytes, note) != 0)
+            return false;
+    free(note);
+    return !ferror(file) && fclose(file) == 0;
 }
 
-static void open_roots(void) {
-    struct dirent **entries;
-    if (root_count >= 0)
-        return;
-    int count = scandir(ENTERED, &entries, is_child, NULL);
-    if (count < 0 ? errno != ENOENT : !(roots = calloc(count + 1, sizeof *roots)))
-        fail("read", ENTERED);
-    root_count = 0;
-    for (int i = 0; i < count; i++)
-        if ((roots[root_count] = open_root(entries[i]->d_name)) >= 0)
-            root_count++;
+static bool has_notes(void) {
+    static bool is_loaded;
+    return is_loaded = is_loaded || load_notes();
 }
 
-// Whether an absolute path leads in some container to another file than it does here.
-bool has_second_meaning(const char *path) {
-    struct stat here, there;
-    struct open_how how = {.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_IN_ROOT};
-    open_roots();
-    for (int i = 0; i < root_count; i++) {
-        int fd;
-        while ((fd = syscall(SYS_openat2, roots[i], path, &how, sizeof how)) < 0 && errno == EAGAIN)
-            continue;  // Something was renamed meanwhile.
-        if (fd < 0 && (errno == ENOENT || errno == ENOTDIR))
-            continue;
-        bool is_same = fstat(fd, &there) == 0 && stat(path, &here) == 0 && here.st_dev == there.st_dev && here.st_ino == there.st_ino;
-        close(fd);
-        if (!is_same)
+static void add_note(const char *new) {
+    require(has_notes(), ENTERED);
+    for (char *note = NULL; (note = argz_next(notes, notes_bytes, note));)
+        if (strcmp(note, new) == 0)
+            return;
+    make_parents(ENTERED);
+    int file = open(ENTERED, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644);
+    require(file >= 0 && write_all(file, new, strlen(new) + 1) && close(file) == 0, ENTERED);
+}
+
+void note_binding(const char *path) {
+    add_note(path);
+}
+
+void note_containers_folder(const char *folder) {
+    struct stat status;
+    require(stat(folder, &status) == 0, folder);
+    add_note(format(FOLDER_NOTE "%s", (uintmax_t)status.st_dev, (uintmax_t)status.st_ino, folder));
+}
+
+// A folder that is gone may have had it.
+static bool may_have(const char *note, const char *path) {
+    struct open_how how = {.flags = O_PATH | O_NOFOLLOW | O_CLOEXEC, .resolve = RESOLVE_IN_ROOT | RESOLVE_NO_SYMLINKS};
+    struct stat status;
+    uintmax_t device, inode;
+    int folder = open(strchrnul(note, '/'), O_PATH | O_CLOEXEC);
+    bool is_there = sscanf(note, FOLDER_NOTE, &device, &inode) == 2 && fstat(folder, &status) == 0 && status.st_dev == device &&
+                    status.st_ino == inode;
+    int file = syscall(SYS_openat2, folder, path, &how, sizeof how);
+    bool lacks_it = is_there && file < 0 && (errno == ENOENT || errno == ENOTDIR);
+    close(file);
+    close(folder);
+    return !lacks_it;
+}
+
+// `start` has no link before its end, and `rest` follows it.
+static bool may_be_a_containers(const char *start, const char *rest) {
+    char whole[2 * PATH_MAX];
+    snprintf(whole, sizeof whole, "%s%s", start, rest);
+    for (char *note = NULL; (note = argz_next(notes, notes_bytes, note));)
+        if (*note == '/' && path_below(note, start))
+            return false;
+    for (char *note = NULL; (note = argz_next(notes, notes_bytes, note));)
+        if (*note != '/' && may_have(note, whole))
             return true;
-    }
     return false;
 }
 
-static void *send_from_root(void *has_sent_work) {
-    if (unshare(CLONE_FS) != 0 || fchdir(roots[--root_count]) != 0 || chroot(".") != 0)
-        fail("enter", "the container");
-    *(bool *)has_sent_work = send_results();
-    return NULL;
-}
-
-// As send_results(), for a command that ran wholly in a container. A thread of its own leaves the runner's root as it is.
-bool send_containers_results(void) {
-    bool has_sent_work;
-    open_roots();
-    if (root_count != 1)
-        return send_results();
-    pthread_join(start_thread(send_from_root, &has_sent_work), NULL);
-    return has_sent_work;
+// Whether an absolute path may have led to a container's file. It is walked as Linux would, and asked about at each link.
+bool has_second_meaning(const char *path) {
+    if (!has_notes())
+        fail("read", ENTERED);
+    if (!notes)
+        return false;
+    char found[PATH_MAX] = "", ahead[PATH_MAX], target[PATH_MAX];
+    for (int links = 0; *(path += strspn(path, "/"));) {
+        size_t count = strcspn(path, "/"), end = strlen(found);
+        if (end + count + 2 > PATH_MAX)
+            return true;
+        if (count == 2 && strncmp(path, "..", 2) == 0)
+            *(strrchr(found, '/') ?: found) = 0;
+        else if (count != 1 || *path != '.')
+            sprintf(found + end, "/%.*s", (int)count, path);
+        path += count;
+        ssize_t bytes = readlink(found, target, sizeof target);
+        if (bytes < 0)
+            continue;
+        if (++links > MOST_LINKS || bytes + strlen(path) >= PATH_MAX || may_be_a_containers(found, path))
+            return true;
+        strcpy(target + bytes, path);
+        path = strcpy(ahead, target);
+        found[*path == '/' ? 0 : end] = 0;
+    }
+    return may_be_a_containers(*found ? found : "/", "");
 }

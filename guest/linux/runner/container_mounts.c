@@ -5,7 +5,6 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <mntent.h>
-#include <sched.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mount.h>
@@ -22,6 +21,7 @@ struct binding {
 
 static struct binding *bindings;
 static size_t binding_count;
+static bool is_a_copy;  // whether the root ends with the guest, and so is not the user's own
 
 // The job may have removed an input, or hidden one mount under another.
 static void add_binding_at(const char *path, const char *origin) {
@@ -32,6 +32,7 @@ static void add_binding_at(const char *path, const char *origin) {
         return;
     require(tree >= 0 && (bindings = reallocarray(bindings, binding_count + 1, sizeof *bindings)), path);
     bindings[binding_count++] = (struct binding){format("%s", path), tree};
+    note_binding(origin);
 }
 
 static void add_binding(const char *path) {
@@ -68,14 +69,14 @@ static bool is_covered(const struct binding *binding) {
     return false;
 }
 
-// What the container has by that name is moved aside. A file's mount point is a socket, which cannot pass for an empty file.
+// What a copy has by that name is moved aside. A file's mount point is a socket, which cannot pass for an empty file.
 static void make_mount_point(const char *path, bool is_folder) {
-    for (char *aside = format("%s~", path); renameat2(AT_FDCWD, path, AT_FDCWD, aside, RENAME_NOREPLACE) != 0 && errno == EEXIST;)
+    for (char *aside = format("%s~", path); is_a_copy && renameat2(AT_FDCWD, path, AT_FDCWD, aside, RENAME_NOREPLACE) != 0 && errno == EEXIST;)
         aside = format("%s~", aside);
     require((is_folder ? mkdir(path, 0755) : mknod(path, S_IFSOCK, 0)) == 0, path);
 }
 
-// The container's links are followed on the way, as from /lib to /usr/lib, but not at the end.
+// The container's links are followed to folders, as from /lib to /usr/lib. A file is mounted over a link.
 static void attach(const struct binding *binding) {
     struct stat wanted, present;
     char *path = strdupa(binding->path);
@@ -85,16 +86,19 @@ static void attach(const struct binding *binding) {
         if (stat(path, &present) != 0 || !S_ISDIR(present.st_mode))
             make_mount_point(path, true);
     }
-    if (lstat(path, &present) != 0 || S_ISDIR(present.st_mode) != S_ISDIR(wanted.st_mode))
-        make_mount_point(path, S_ISDIR(wanted.st_mode));
-    require(move_mount(binding->tree, "", AT_FDCWD, path, MOVE_MOUNT_F_EMPTY_PATH) == 0, path);
+    bool is_folder = S_ISDIR(wanted.st_mode);
+    if ((is_folder ? stat : lstat)(path, &present) != 0 || S_ISDIR(present.st_mode) != is_folder)
+        make_mount_point(path, is_folder);
+    require(move_mount(binding->tree, "", AT_FDCWD, path, MOVE_MOUNT_F_EMPTY_PATH | (is_folder ? MOVE_MOUNT_T_SYMLINKS : 0)) == 0, path);
 }
 
 // `root` was made from `source`, or is the same. The process goes on in the guest's folder `start`.
 void enter_root(const char *root, const char *source, const char *start) {
-    require(unshare(CLONE_NEWNS) == 0 && mount(NULL, "/", NULL, MS_REC | MS_SLAVE, NULL) == 0, "the mounts");
+    struct stat guests, own;
+    require(stat("/", &guests) == 0 && stat(root, &own) == 0, source);
+    is_a_copy = strcmp(root, source) != 0 || own.st_dev == guests.st_dev;
     find_bindings(root, source, start);
-    int lock = lock_folder(ENTERED);
+    int lock = lock_folder(root);
     mode_t mask = umask(0);
     require(mount(root, root, NULL, MS_BIND | MS_REC, NULL) == 0 && chroot(root) == 0, source);
     for (const struct binding *binding = bindings; binding < bindings + binding_count; binding++)

@@ -116,6 +116,9 @@ static void run_apptainer_scripts(const char *root) {
     rewind(reports);
     if (!has_run || !read_variables(reports, &before) || !read_variables(reports, &after))
         refuse("a script in its /.singularity.d/env has failed");
+    // The command stays in its own folder, wherever a script has gone.
+    envz_remove(&before.text, &before.bytes, "PWD");
+    envz_remove(&after.text, &after.bytes, "PWD");
     for (char *old = NULL; (old = argz_next(before.text, before.bytes, old));)
         if (!envz_entry(after.text, after.bytes, old))
             unsetenv(format("%.*s", (int)strcspn(old, "="), old));

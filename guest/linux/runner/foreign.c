@@ -27,8 +27,6 @@ enum { RISCV = 243, CANNOT_RUN = 126 };
 void hand_over_foreign_programs(void) {
     if (mount("binfmt_misc", FORMATS, "binfmt_misc", 0, NULL) != 0)
         return;
-    // So the /proc/cpuinfo that comes with the emulator shows in containers that have been entered already.
-    mount(NULL, "/proc", NULL, MS_SHARED, NULL);
     int formats = open(FORMATS "/register", O_WRONLY | O_CLOEXEC);
     for (int bit = 1; bit < 256; bit *= 2)
         dprintf(formats, ":elf-%d:M::\\x7fELF" ANYTHING "\\x%02x:\\xff\\xff\\xff\\xff" ANYTHING "\\x%02x:" HANDLER, bit,

@@ -70,20 +70,14 @@ static void handle_power_button(int signal) {
     errno = saved;
 }
 
-static bool is_named(char **arguments, const char *name) {
-    return arguments[0] && strcmp(basename(arguments[0]), name) == 0;
-}
-
 // The disks come first: if the results never arrive, the root disk is where the user finds them.
-static void hand_over(const struct request *request, int status) {
-    bool wants_results = request->wants_results;
-    bool (*send)(void) = is_named(request->arguments, "in-container") ? send_containers_results : send_results;
+static void hand_over(bool wants_results, int status) {
     bool has_unsent_results = !wants_results && has_results();
     sync_data_disks();
     if (has_unsent_results || status != 0 || was_command_stopped())
         sync();
     enter_stage(ENDED);
-    if (wants_results && !send() && status == 0 && has_changed_files()) {
+    if (wants_results && !send_results() && status == 0 && has_changed_files()) {
         has_unsent_results = true;
         sync();
     }
@@ -119,7 +113,7 @@ static void run_job(void) {
     pthread_t obeying = start_thread(obey_host, NULL);
     int status = finish_command(&request, request.wants_results || has_data_disks);
 
-    hand_over(&request, status);
+    hand_over(request.wants_results, status);
     finish_output();
     send_record((struct header){.kind = EXIT, .mode = status, .number = end_counting_input()}, "", "");
     pthread_join(obeying, NULL);
@@ -138,6 +132,10 @@ static void set_up_for_shell(void) {
 static void serve_beside_shell(void) {
     start_thread(follow_real_time_clock, NULL);
     listen_for_visits(NULL);
+}
+
+static bool is_named(char **arguments, const char *name) {
+    return arguments[0] && strcmp(basename(arguments[0]), name) == 0;
 }
 
 int main(int count, char **arguments) {

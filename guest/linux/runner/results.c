@@ -222,10 +222,10 @@ void begin_noting_changes(void) {
         usleep(1000);
 }
 
-// The results, and the folders in which spanvm unpacks what a job needs.
+// The results, and what spanvm unpacks or notes for a job.
 static bool holds_no_other_work(const char *path) {
-    return strcmp(path, RESULTS) == 0 || strcmp(path, EMULATOR) == 0 || strcmp(path, CONTAINERS "/readers") == 0 ||
-           fnmatch(CONTAINERS "/*/image", path, FNM_PATHNAME) == 0;
+    return strcmp(path, RESULTS) == 0 || strcmp(path, EMULATOR) == 0 || strcmp(path, ENTERED) == 0 ||
+           strcmp(path, CONTAINERS "/readers") == 0 || fnmatch(CONTAINERS "/*/image", path, FNM_PATHNAME) == 0;
 }
 
 // The emulator's files are linked into their places.

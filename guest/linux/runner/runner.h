@@ -18,7 +18,9 @@
 #define INPUT_LIST "/run/spanvm-inputs"
 // Where open-container and emulate-x86-64 unpack.
 #define CONTAINERS "/run/containers"
-#define EMULATOR "/run/x86-64"
+#define EMULATOR "/usr/lib/spanvm/x86-64"
+// What the commands in containers have been shown.
+#define ENTERED CONTAINERS "/entered"
 
 // How far the job has got. A guest with a shell on its console has no job.
 enum stage { NO_JOB, STAGING, RUNNING, ENDED };
@@ -133,7 +135,6 @@ int report_variables(void);
 
 // container_links.c
 bool has_second_meaning(const char *path);
-bool send_containers_results(void);
 
 // whiteouts.c
 int convert_whiteouts(const char *layer);

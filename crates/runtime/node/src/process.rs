@@ -29,10 +29,11 @@ use spanvm_units::{NodeId, PAGE_BYTES};
 use crate::heritage::{Heritage, any_path};
 use crate::log::Log;
 use crate::node::{Node, Parting};
-use crate::spill_room::SpillRoom;
+use crate::spill_room::{SpillRoom, is_out_of_room};
 use crate::{backlog, disk_watch, farewell, lookout, past, spending, suspending, workers};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+const ANNOUNCE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long the last process on this node's address may take to let go of it.
 const DYING_TIME: Duration = Duration::from_secs(10);
 
@@ -168,7 +169,7 @@ fn live(heritage: Heritage, keys: Keys, listener: TcpListener, me: Member) -> Re
     // Only now is the folder there.
     let room = options.spill_room(me.budget_pages);
     let me = Member { spill_pages: room.pages(0, 0, 1), file_system: room.file_system(), ..me };
-    folder.announce(&me).map_err(unwritable)?;
+    announce(&folder, me, &options).map_err(unwritable)?;
     tracing::info!("node {} listens at {}", me.id, me.address);
     tracing::info!("it is build {}, and speaks version {VERSION} of the protocol", options.build);
     tell_of(&heritage.confinement);
@@ -218,6 +219,23 @@ fn live(heritage: Heritage, keys: Keys, listener: TcpListener, me: Member) -> Re
             Err(bequest.start_anew(listener, &keys, has_left_copy))
         }
         Parting::Suspended | Parting::NotResumed => Err(bequest.start_anew(listener, &keys, has_left_copy)),
+    }
+}
+
+/// A server whose disk is full can still run vCPUs and give out its replica, so its record waits for room. A client that has
+/// started a node finds it by that record.
+fn announce(folder: &NodeFolder, me: Member, options: &NodeOptions) -> io::Result<()> {
+    match folder.announce(&me) {
+        Err(error) if is_out_of_room(&error) && !options.once => {
+            let folder = folder.clone();
+            thread::spawn(move || {
+                while folder.announce(&me).is_err() {
+                    thread::sleep(ANNOUNCE_INTERVAL);
+                }
+            });
+            Ok(())
+        }
+        outcome => outcome,
     }
 }
 

@@ -185,7 +185,7 @@ fn idle_bytes(wanted: [(&SpillFile, u64); 2]) -> u64 {
     wanted.iter().map(|(file, bytes)| file.held_bytes().saturating_sub(*bytes)).sum()
 }
 
-fn is_out_of_room(error: &io::Error) -> bool {
+pub(crate) fn is_out_of_room(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::NOSPC | Errno::DQUOT | Errno::FBIG))
 }
 

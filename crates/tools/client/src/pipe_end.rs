@@ -5,7 +5,7 @@
 //!
 //! So the closing of a pipe, on either side, reaches the job only once the client has outlived it by [`SHUTDOWN_SKEW`], and
 //! never ahead of a signal. If a signal or a suspension comes within [`DOUBT`] of the closing of stdin, no later client takes that
-//! for the end of the input unless the user says so.
+//! for the end of the input unless the user says so. Nor does it if the pipe was still open then, and has closed unwatched.
 
 use std::io;
 use std::sync::{Arc, OnceLock};
@@ -29,7 +29,7 @@ pub(crate) struct Writer {
 impl Writer {
     /// Notes the closing when it happens, which may be long before the last byte is read.
     pub fn watch() -> Self {
-        let closed = (!has_hung_up(Some(&Timespec::default()))).then(|| Arc::new(OnceLock::new()));
+        let closed = (!Self::has_closed()).then(|| Arc::new(OnceLock::new()));
         if let Some(closed) = closed.clone() {
             thread::spawn(move || has_hung_up(None).then(|| closed.set(Instant::now())));
         }
@@ -46,9 +46,13 @@ impl Writer {
         self.closed_for().is_some_and(|time| time < DOUBT)
     }
 
+    pub fn has_closed() -> bool {
+        has_hung_up(Some(&Timespec::default()))
+    }
+
     fn closed_for(&self) -> Option<Duration> {
         let closed = self.closed.as_ref()?;
-        if has_hung_up(Some(&Timespec::default())) {
+        if Self::has_closed() {
             closed.get_or_init(Instant::now);
         }
         closed.get().map(Instant::elapsed)

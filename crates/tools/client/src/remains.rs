@@ -33,7 +33,7 @@ pub(crate) fn fetch(
     // Where there is room for the results is the likeliest place to have room for the disk.
     let scratch = tempfile::tempfile_in(results.path()).map_err(Error::file("write in", results.path()))?;
     let recovered = export(Target::Scratch(&scratch, results.path()))?;
-    let unread = salvage(&scratch, origin, results)?;
+    let unread = salvage(&scratch, origin, results, recovered.was_synced)?;
     results.take_remarks().into_iter().for_each(say);
     unread.iter().for_each(say);
     if !recovered.was_synced

@@ -281,6 +281,7 @@ impl RunOptions {
             summary: self.summary.as_deref().map(resolved).transpose()?,
             given,
             sources,
+            inputs: self.request.input_places()?,
             shares: self.request.share_places()?,
             temporary: self.state.is_none(),
             is_lost: false,

@@ -72,6 +72,8 @@ pub(crate) struct Run {
     pub forwards: Vec<Forward>,
     #[serde(default)]
     pub shares: Vec<Place>,
+    #[serde(default)]
+    pub inputs: Vec<Place>,
     /// It is resolved, as `disk` is.
     pub summary: Option<PathBuf>,
     /// Every file and folder that the run was given to read or to replace, by the path that the user gave.

@@ -21,6 +21,7 @@ use spanvm_control::folder::{load_json, save_json_durably};
 use spanvm_job::{Job, JobError, if_present, wait_for_turn_at_terminal};
 
 use crate::outlet::this_boot;
+use crate::pipe_end::Writer;
 use crate::{Error, StateFolder, copied, stdin_version};
 
 /// The file system of the pipes that have no name, from statfs(2).
@@ -96,7 +97,7 @@ pub(crate) fn check(state: &StateFolder, job: &Job, other: OtherStdin) -> Result
         // What a newer client has read from the pipe is lost with the newer folder.
         _ if is_copy && matches!(source, Source::Pipe { .. }) => String::new(),
         Some(last) if taken == 0 && last.source.can_give_way_to(source) => return Ok(()),
-        _ if may_be_cut => String::new(),
+        _ if may_be_cut || Writer::has_closed() && is_writer_in_doubt(state)? => String::new(),
         Some(last)
             if last.source == Source::Empty
                 || last.source.is_continued_by(source) && is_unchanged(state, source)? =>
@@ -122,6 +123,18 @@ pub(crate) fn doubt_end(state: &StateFolder) -> Result<(), Error> {
     copied::put_in_doubt(&end_path(state)).map_err(Error::file("write in", &state.streams()))
 }
 
+/// Records that the writer of a pipe that is still open may be about to die.
+pub(crate) fn doubt_writer(state: &StateFolder) -> Result<(), Error> {
+    if !load(state)?.is_some_and(|record| matches!(record.source, Source::Pipe { .. })) {
+        return Ok(());
+    }
+    copied::put_in_doubt(&writer_path(state)).map_err(Error::file("write in", &state.streams()))
+}
+
+fn is_writer_in_doubt(state: &StateFolder) -> Result<bool, Error> {
+    copied::is_in_doubt(&writer_path(state)).map_err(Error::file("read", &state.streams()))
+}
+
 pub(crate) fn is_end_in_doubt(state: &StateFolder) -> Result<bool, Error> {
     copied::is_in_doubt(&end_path(state)).map_err(Error::file("read", &state.streams()))
 }
@@ -139,6 +152,7 @@ impl Stdin {
         typed: u64,
         other: OtherStdin,
     ) -> Result<Option<Self>, Error> {
+        copied::end_doubt(&writer_path(state)).map_err(Error::file("write in", &state.streams()))?;
         let end_path = end_path(state);
         if other == OtherStdin::Take {
             copied::end_doubt(&end_path).map_err(Error::file("write in", &state.streams()))?;
@@ -280,6 +294,10 @@ fn is_unchanged(state: &StateFolder, source: Source) -> Result<bool, JobError> {
 
 fn version_path(record: &Path) -> PathBuf {
     record.with_file_name("stdin-version.json")
+}
+
+fn writer_path(state: &StateFolder) -> PathBuf {
+    state.streams().join("stdin-writer")
 }
 
 /// The name under which the input's end is put in doubt.

@@ -189,8 +189,11 @@ impl Streams {
 
     /// This client is signalled or its guest suspended, which may have had the same cause as the closing of its stdin.
     pub fn doubt_end_of_input(&self) -> Result<(), Error> {
-        let may_be_cut = self.writer.get().is_some_and(Writer::may_have_died);
-        if may_be_cut { stdin::doubt_end(&self.state.lock()) } else { Ok(()) }
+        match self.writer.get() {
+            Some(_) if !Writer::has_closed() => stdin::doubt_writer(&self.state.lock()),
+            Some(writer) if writer.may_have_died() => stdin::doubt_end(&self.state.lock()),
+            _ => Ok(()),
+        }
     }
 
     pub fn may_have_cut_input(&self) -> bool {

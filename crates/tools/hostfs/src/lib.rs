@@ -54,15 +54,16 @@ pub struct HostFiles(SharedFiles);
 
 impl HostFiles {
     /// The `hidden` paths are not shown even if they are in a share. The file `names` spares the next server a search,
-    /// and the ledger lies beside it.
+    /// and the ledger lies beside it. A link may lead to one of the `inputs`.
     pub fn new(
         shares: Vec<Place>,
+        inputs: Vec<Place>,
         hidden: &[PathBuf],
         names: &Path,
         witness: impl Witness,
     ) -> io::Result<Self> {
         let (nodes, ledger) = (Nodes::open(names)?, Ledger::open(&names.with_extension("ledger"))?);
-        Ok(Self(SharedFiles::new(Tree::new(shares, hidden)?, nodes, ledger, Box::new(witness))))
+        Ok(Self(SharedFiles::new(Tree::new(shares, inputs, hidden)?, nodes, ledger, Box::new(witness))))
     }
 
     /// Lets a server on another machine, or after a reboot, rely on all that this one knows. Later requests may fail.

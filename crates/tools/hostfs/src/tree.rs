@@ -24,6 +24,8 @@ type Anchor = (Arc<Dir>, PathBuf);
 
 pub(crate) struct Tree {
     places: Vec<Place>,
+    /// Those, and the inputs that the guest has copies of.
+    given: Vec<Place>,
     /// For each place, once it has been opened.
     anchors: Vec<Mutex<Option<Anchor>>>,
     /// Whatever comes to be at these paths is hidden, such as a new copy of the key.
@@ -34,7 +36,8 @@ pub(crate) struct Tree {
 }
 
 impl Tree {
-    pub fn new(places: Vec<Place>, secrets: &[PathBuf]) -> io::Result<Self> {
+    pub fn new(places: Vec<Place>, inputs: Vec<Place>, secrets: &[PathBuf]) -> io::Result<Self> {
+        let given = [places.clone(), inputs].concat();
         let anchors = places.iter().map(|_| Mutex::default()).collect();
         let hidden_paths = secrets.iter().map(|path| resolve(path)).collect::<io::Result<_>>()?;
         let hold = |path: &PathBuf| {
@@ -42,7 +45,7 @@ impl Tree {
             io::Result::Ok((fstat(&held).map(|it| (it.st_dev, it.st_ino))?, held))
         };
         let hidden = secrets.iter().flat_map(|path| if_present(hold(path)).transpose());
-        Ok(Self { places, anchors, hidden_paths, hidden: hidden.collect::<io::Result<_>>()? })
+        Ok(Self { places, given, anchors, hidden_paths, hidden: hidden.collect::<io::Result<_>>()? })
     }
 
     fn hides(&self, path: &Path, identity: (u64, u64)) -> bool {
@@ -115,7 +118,7 @@ impl Tree {
         if end.is_none() && place.has_own_end(&link)? {
             return Ok((own_target, false));
         }
-        match end.as_ref().map(|end| place.retarget(&link, &own_target, end, &self.places)) {
+        match end.as_ref().map(|end| place.retarget(&link, &own_target, end, &self.given)) {
             Some(Some(target)) => Ok((target, false)),
             // Beside the share, the guest has other files than the host.
             Some(None) if climbs_out(path, &own_target) => Ok((Path::new(NOWHERE).join(own_target), true)),

@@ -48,7 +48,8 @@ impl Guest {
         let hidden = [root.path().join("shared/state")];
         let faults = Faults::default();
         Self(
-            HostFiles::new(places.into(), &hidden, &root.path().join("names"), faults.clone()).unwrap(),
+            HostFiles::new(places.into(), Vec::new(), &hidden, &root.path().join("names"), faults.clone())
+                .unwrap(),
             faults,
         )
     }
@@ -175,8 +176,10 @@ fn link_in_the_place_of_a_share_or_of_its_folder_is_not_followed() {
         let places = vec![Place::parse("--share", &at(share)).unwrap()];
         fs::rename(at(swapped), at("moved")).unwrap();
         symlink(target, at(swapped)).unwrap();
-        let guest =
-            Guest(HostFiles::new(places, &[], &at("names"), Faults::default()).unwrap(), Faults::default());
+        let guest = Guest(
+            HostFiles::new(places, Vec::new(), &[], &at("names"), Faults::default()).unwrap(),
+            Faults::default(),
+        );
         assert!(guest.walk(path).is_err(), "{swapped} of {share}");
     }
 }
@@ -424,7 +427,8 @@ fn file_that_is_longer_than_its_size_does_not_pass_for_an_empty_one() {
     fs::write(root.path().join("single"), "").unwrap();
     let places = [root.path().join("single"), "/proc/version".into()];
     let (places, faults) = (places.map(|path| Place::parse("--share", &path).unwrap()), Faults::default());
-    let files = HostFiles::new(places.into(), &[], &root.path().join("names"), faults.clone()).unwrap();
+    let files =
+        HostFiles::new(places.into(), Vec::new(), &[], &root.path().join("names"), faults.clone()).unwrap();
     let guest = Guest(files, faults);
     assert!(guest.open(Opcode::Open, guest.walk("0").unwrap()).is_ok());
     assert_eq!((guest.open(Opcode::Open, guest.walk("1").unwrap()), guest.faults()), (Err(libc::EIO), 1));

@@ -399,7 +399,7 @@ impl Remark {
             Self::LinkLeadsNowhere { name, target } => {
                 write!(
                     f,
-                    "the link {name} is left out, since {target} is missing, is no file, or holds the link itself"
+                    "the link {name} is left out, since {target} is missing, is no file, holds the link itself, or may be a container's"
                 )
             }
             Self::LinkDangles { link, target } => {

@@ -26,7 +26,7 @@ const MOST_DEPTH: usize = 128;
 const MOST_UNREAD: usize = 100_000;
 /// The sticky bit and no rights, as in `guest/linux/runner/record.h`.
 const MOUNT_POINT_MODE: u32 = 0o1000;
-/// It exists once a command has entered a container, as in `guest/linux/runner/container.h`.
+/// It exists once a command has entered a container, as in `guest/linux/runner/runner.h`.
 const ENTERED: &[u8] = b"/run/containers/entered";
 const IN_DOUBT: &str = "a link on the way to it may mean a container's file, and not the guest's";
 const SHARED: &str = "it was shared from the host, and is not on the disk";
@@ -42,11 +42,19 @@ struct Salvage<'a> {
     folder_bytes_left: u64,
     /// Whether a link has led to the folder that is being read, or to one above it.
     is_in_copy: bool,
+    was_synced: bool,
     unread: Vec<JobError>,
 }
 
 /// Copies the file at `origin` on an ext4 `disk`, or the contents of the folder there, and returns what could not be read.
-pub fn salvage(disk: &File, origin: &Path, results: &Results) -> Result<Vec<JobError>, JobError> {
+///
+/// If the disk `was_synced`, all of its files are whole.
+pub fn salvage(
+    disk: &File,
+    origin: &Path,
+    results: &Results,
+    was_synced: bool,
+) -> Result<Vec<JobError>, JobError> {
     let path = origin.as_os_str().as_bytes();
     let unreadable =
         |reason: io::Error| JobError::Salvage { path: printable(path), reason: reason.to_string() };
@@ -66,6 +74,7 @@ pub fn salvage(disk: &File, origin: &Path, results: &Results) -> Result<Vec<JobE
         folders,
         folder_bytes_left: disk.bytes(),
         is_in_copy: false,
+        was_synced,
         unread,
     };
     if inode.kind() == InodeKind::Folder {
@@ -161,6 +170,10 @@ impl Salvage<'_> {
 
     /// Whether the host's file of this name differs from this one only in having bytes where this has zeros, or has ended.
     fn is_lesser_copy(&self, file: &Inode, name: &[u8]) -> Result<bool, JobError> {
+        // Up to format version 2, a shared file's mount point is empty and read-only.
+        if self.was_synced && (file.bytes > 0 || file.mode & 0o7777 != 0o444) {
+            return Ok(false);
+        }
         let (unreadable, failed) = (|reason| self.unreadable(name, reason), self.results.error_at(name));
         let Some(present) = self.results.open_present(name)? else { return Ok(false) };
         let Some(missing) = present.metadata().map_err(&failed)?.len().checked_sub(file.bytes) else {

@@ -47,7 +47,7 @@ impl Disk {
 
     fn fetch(&self, origin: &str) -> Result<Vec<JobError>, JobError> {
         let results = Results::open(&Destination::new(origin.as_ref(), &self.path("got/out"), &[])?)?;
-        salvage(&fs::File::open(self.path("disk")).unwrap(), origin.as_ref(), &results)
+        salvage(&fs::File::open(self.path("disk")).unwrap(), origin.as_ref(), &results, false)
     }
 
     /// e2fsck replays the journal, if there is one.

@@ -176,3 +176,13 @@ fn opening_a_container_is_no_work_that_keeps_the_disk() {
         assert!(!finished.stderr.contains("disk is kept"), "{finished}");
     }
 }
+
+#[test]
+fn commands_in_a_shared_root_see_each_others_files_while_they_run_and_afterwards() {
+    let sandbox = prepare("");
+    let job = "mkfifo looked written
+        in-container box sh -ec '[ ! -e /work ]; : >looked; : <written; read line </work; echo $line' &
+        : <looked; in-container box sh -c 'echo whole >/work'; : >written; wait $!
+        in-container box sh -c 'read line </work; echo $line'";
+    assert_eq!(succeed(&sandbox, &mut script(&sandbox, "--share box", job)).stdout, "whole\nwhole\n");
+}

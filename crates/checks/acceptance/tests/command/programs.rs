@@ -70,7 +70,7 @@ fn x86_assembler_in_a_container_gives_right_contigs() {
     let job = "chroot box /bin/sh -c :; before=$(cat /proc/mounts)
         in-container /mnt/box sh -ec '[ ! -e /usr/bin/bash ]; echo ready
             minia -in reads.fa -kmer-size 31 -abundance-min 3 -nb-cores 2 -out out/genome >/dev/null 2>&1; read line'
-        [ \"$before\" = \"$(grep -v '^overlay /run/containers/[^/]*/root ' /proc/mounts)\" ]";
+        [ \"$before\" = \"$(cat /proc/mounts)\" ]";
     let flags = "--nodes 4 --cpus 2 --memory 1G --share box --share box:/mnt/box --in reads.fa --out result";
     through_a_loss(&sandbox, &mut script(&sandbox, flags, job));
     succeed(
