@@ -12,7 +12,8 @@
 #
 # Before the time limit the guest is suspended, and the job is put back in the queue for the same servers, whose disks
 # have the snapshot. With SPANVM_SHARED_SCRATCH=1, SPANVM_SCRATCH is one folder that all servers see, and any will do.
-# SPANVM_RESUME=spanvm-JOB has a new job go on with the guest that another left suspended.
+# SPANVM_RESUME=spanvm-JOB has a new job go on with the guest that another left suspended. Of its arguments, only
+# --new-stdin and --moved then count, and go to `spanvm resume`.
 #
 #SBATCH --job-name spanvm
 #SBATCH --exclusive
@@ -106,7 +107,12 @@ watch_time_limit() {
 handle_time_limit() {
     [ -z "$is_out_of_time" ] || return 0
     is_out_of_time=1
-    "$spanvm" suspend --state "$folder/state" || kill -TERM "$client" 2>/dev/null || :
+    # A client that has only just been started may resume the guest after a suspend that found nothing to do.
+    while "$spanvm" suspend --state "$folder/state"; do
+        sleep 0.5
+        kill -0 "$client" 2>/dev/null || return 0
+    done
+    kill -TERM "$client" 2>/dev/null || :
 }
 
 # Slurm ends this script when it takes the job back, and lets only a waiting job be tied to servers.
@@ -159,7 +165,17 @@ for address in "${addresses[@]}"; do
 done
 
 verb=run
-[ -z "$is_resuming" ] || { verb=resume; set --; }
+if [ -n "$is_resuming" ]; then
+    # A job that was requeued still has the arguments of `spanvm run`.
+    verb=resume flags=()
+    for argument; do
+        case $argument in
+        --) break ;;
+        --new-stdin | --moved) flags+=("$argument") ;;
+        esac
+    done
+    set -- "${flags[@]}"
+fi
 # The client has a session of its own, so that it hears Ctrl-C once, through the trap: a second signal would force.
 setsid "$spanvm" "$verb" --config "$folder/cluster.toml" --state "$folder/state" "$@" <&0 &
 client=$!

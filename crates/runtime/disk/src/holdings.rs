@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use spanvm_units::{NodeId, ViewId};
 
 use crate::checksums::read_stamp;
-use crate::{Error, RunId, Seal, Stamp, ViewRecord, layout};
+use crate::{Error, FlushNumber, RunId, Seal, Stamp, ViewRecord, layout};
 
 /// What one folder holds of a run, or several together. A file that is damaged hides none of the others.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,11 +39,20 @@ pub struct SealedCopy {
     pub stamp: Option<Stamp>,
 }
 
+impl SealedCopy {
+    /// The last change that it is known to have.
+    pub fn synced(&self) -> FlushNumber {
+        self.stamp.unwrap_or_default().synced
+    }
+}
+
 impl Holdings {
     /// Looks in a folder.
     pub fn of(folder: &Path, run: RunId) -> Result<Self, Error> {
         let discarded = layout::load(&layout::last_stamp_path(folder, run)).ok().flatten();
-        let mut holdings = Self { furthest: discarded.unwrap_or_default(), ..Self::default() };
+        // A run's last change is in the disk that it gave back.
+        let Stamp { synced, .. } = discarded.unwrap_or_default();
+        let mut holdings = Self { furthest: Stamp { synced, confirmed: synced }, ..Self::default() };
         for (path, node) in layout::records(folder, run)? {
             match layout::load(&path) {
                 Ok(newest) => holdings.add(Self { newest, witnesses: vec![node], ..Self::default() }),

@@ -4,12 +4,13 @@
 
 use std::collections::BTreeMap;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use spanvm_units::{
     Medium, Member, NodeId, Replica, Resume, Shape, SlabId, Stripe, StripeId, Tolerance, View, ViewId,
 };
 
-use crate::Manifest;
+use crate::{FlushNumber, Manifest};
 
 #[derive(Serialize, Deserialize)]
 struct StoredManifest {
@@ -80,6 +81,11 @@ impl From<StoredTolerance> for Tolerance {
     }
 }
 
+/// An older share ends before the parts that were added later.
+fn take_if_any<T: DeserializeOwned + Default>(bytes: &[u8]) -> Option<(T, &[u8])> {
+    if bytes.is_empty() { Some((T::default(), bytes)) } else { postcard::take_from_bytes(bytes).ok() }
+}
+
 impl Manifest {
     pub(crate) fn encode(&self) -> Vec<u8> {
         let View { id, shape, members, homes, stripes, hosts, devices, replicas, backups, resume, .. } =
@@ -105,13 +111,15 @@ impl Manifest {
             backups,
             resume,
         };
-        postcard::to_stdvec(&(stored, second)).expect("a manifest can be encoded")
+        postcard::to_stdvec(&(stored, second, (self.synced.view, self.synced.count)))
+            .expect("a manifest can be encoded")
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
         let (stored, rest): (StoredManifest, _) = postcard::take_from_bytes(bytes).ok()?;
-        let second =
-            if rest.is_empty() { SecondParities::default() } else { postcard::from_bytes(rest).ok()? };
+        let (second, rest): (SecondParities, _) = take_if_any(rest)?;
+        let ((view, count), _): ((ViewId, u64), _) = take_if_any(rest)?;
+        let synced = FlushNumber { view, count };
         let (tolerance, mut holders) = (second.tolerance.into(), second.holders.into_iter());
         let StoredShape { vcpus, ram_pages, slab_pages, protect, interpret, disk_pages, allows_hub } =
             stored.shape;
@@ -149,6 +157,7 @@ impl Manifest {
             version: stored.version,
             node: stored.node,
             view: view.into(),
+            synced,
         })
     }
 }

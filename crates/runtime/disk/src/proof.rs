@@ -2,23 +2,30 @@
 //!
 //! The folder of a node that was lost looks just as it would after a loss of all power at that moment. So it is not enough
 //! that nothing shows a copy to be stale: something must show that the guest did not go on without it.
+//!
+//! A record proves only what its writer was bound to record. That is a view in which it kept a copy of a confirmed write.
+//! A member whose disk has failed stays in later views, and records none of them.
 
-use spanvm_units::{MIN_COPIES, NodeId, ViewId};
+use spanvm_planted::planted;
+use spanvm_units::{MIN_COPIES, NodeId, Replica, ViewId};
 
-use crate::{Error, Holdings, ViewRecord};
-
-/// No view goes on without more of its members than this.
-const MOST_LOST_MEMBERS: usize = 2;
+use crate::{Error, FlushNumber, Holdings, SealedCopy, ViewRecord};
 
 /// What is known of a run, beside the folders that are to be read.
 #[derive(Clone, Debug, Default)]
 pub struct Evidence {
     /// The records and stamps that were found elsewhere. It has no copies.
     pub holdings: Holdings,
+    /// How many of the copies, from the first, are in folders that the user has named, if any are. The rest are the run's own.
+    pub named_copies: Option<usize>,
     /// The newest view that the guest is on record as having entered.
     pub reached_view: ViewId,
     /// The view in which a client saw the guest end, if one did.
     pub last_view: Option<ViewId>,
+    /// A view in which so many live members were found that no later one can have begun.
+    pub halted_view: Option<ViewId>,
+    /// Whether the guest is on record as having synced its file systems after its job.
+    pub was_synced: bool,
     /// Whether clients have noted how far the run got, so that proof takes one of those notes.
     pub needs_original: bool,
     /// Whether one was found that is not itself a copy.
@@ -30,14 +37,23 @@ pub struct Evidence {
 impl Evidence {
     /// The positions of the copies that have every confirmed write, the best first. `all` includes these holdings, and has a copy.
     pub fn newest_copies(&self, all: &Holdings) -> Result<Vec<usize>, Error> {
-        let ranking = all.ranking();
-        if ranking.is_empty() {
-            let progress =
-                |&at: &usize| (all.copies[at].stamp.unwrap_or_default().synced, all.copies[at].seal.born);
-            let best = (0..all.copies.len()).max_by_key(progress).expect("there is a copy");
+        let (mut ranking, named) = (all.ranking(), self.named_copies.unwrap_or(all.copies.len()));
+        if ranking.iter().all(|&at| at >= named) {
+            let progress = |&at: &usize| (all.copies[at].synced(), all.copies[at].seal.born);
+            let best = (0..named).max_by_key(progress).expect("there is a copy");
             return if self.is_waived { Ok(vec![best]) } else { Err(only_stale(all, best)) };
+        } else if self.is_waived {
+            return Ok(ranking);
         }
-        match self.doubt(all).filter(|_| !self.is_waived) {
+        let candidates = Vec::from_iter(ranking.iter().map(|&at| &all.copies[at]));
+        // A named folder may be a backup, so it gives way to any of the run's own that has got further.
+        let own_best = ranking.iter().find(|&&at| at >= named).map(|&at| all.copies[at].synced());
+        let own_best = own_best.filter(|_| !planted("named-copy-wins"));
+        ranking.retain(|&at| at >= named || Some(all.copies[at].synced()) >= own_best);
+        ranking.retain(|&at| lacks_nothing_confirmed(&all.copies[at], &candidates, all.furthest.synced));
+        ranking.sort_by_key(|&at| at >= named);
+        let is_behind = || ranking.is_empty().then(|| "another replica has had a later write".into());
+        match self.doubt(all).or_else(is_behind) {
             Some(doubt) => {
                 let reasons = Vec::from_iter([doubt].into_iter().chain(all.lost_record.clone()));
                 Err(Error::Unproven(reasons.join(", and ")))
@@ -53,24 +69,53 @@ impl Evidence {
                 Some(format!("it is of view {found}, and the guest went on to view {reached}"))
             }
             _ if self.last_view.is_some_and(|last| found >= last) => None,
-            Some(view) if view.id == found => missing_witnesses(all, view).or_else(|| {
+            Some(view) if view.id == found => self.missing_witnesses(all, view).or_else(|| {
                 let why = "all of it may be a backup, since the client's notes of how far the run got are missing or are copies";
                 (self.needs_original && !self.has_original).then(|| why.into())
             }),
             _ => Some("no folder has a record of its view".into()),
         }
     }
+
+    /// A view was the last if all its replicas still have their copies, and know no later one. Two of them will do if
+    /// those that have not been heard are too few to keep a write. Unless the guest was found in the view, any member may have become a replica.
+    fn missing_witnesses(&self, all: &Holdings, view: &ViewRecord) -> Option<String> {
+        let is_heard = |node: &NodeId| all.heard().any(|it| it == *node);
+        let is_intact = |it: &&Replica| {
+            all.copies.iter().any(|copy| copy.seal.node == it.node) || !it.seeded && is_heard(&it.node)
+        };
+        let missing = Vec::from_iter(view.replicas.iter().filter(|it| !is_intact(it)).map(|it| it.node));
+        let replicas = Vec::from_iter(view.replicas.iter().map(|it| it.node));
+        let keepers = if self.halted_view == Some(view.id) { &replicas } else { &view.members };
+        let unheard = keepers.iter().filter(|it| !is_heard(it)).count();
+        let leaves_too_few =
+            unheard < MIN_COPIES || planted("half-are-proof") && 2 * unheard <= keepers.len();
+        let has_two = replicas.iter().copied().filter(is_heard).count() >= MIN_COPIES;
+        let is_proven = missing.is_empty() || has_two && leaves_too_few;
+        (!is_proven)
+            .then(|| format!("the guest may have gone on with the replica of node {}", names(missing)))
+    }
 }
 
-/// A view was the last if the folders of all its replicas know no later one. Two of those will do, if the members that
-/// have not been heard are too few to have gone on.
-fn missing_witnesses(all: &Holdings, view: &ViewRecord) -> Option<String> {
-    let is_heard = |node: &NodeId| all.heard().any(|it| it == *node);
-    let (heard, unheard): (Vec<_>, Vec<_>) = view.replicas.iter().map(|it| it.node).partition(is_heard);
-    let members = view.members.iter().copied().filter(is_heard).count();
-    let leaves_too_few = members > MOST_LOST_MEMBERS || 2 * members >= view.members.len();
-    let is_proven = unheard.is_empty() || heard.len() >= MIN_COPIES && leaves_too_few;
-    (!is_proven).then(|| format!("the guest may have gone on with the replica of node {}", names(unheard)))
+/// A change was never confirmed if a replica lacks it. One folder may have been put back, so that takes the word of two.
+fn lacks_nothing_confirmed(copy: &SealedCopy, candidates: &[&SealedCopy], furthest: FlushNumber) -> bool {
+    // The start of a view is no change, but a copy that was sealed then has all changes before it.
+    let change = Some(furthest).filter(|it| it.count > 0).unwrap_or_default();
+    let last_change = candidates.iter().map(|it| it.synced()).fold(change, FlushNumber::max);
+    let agrees = |other: &&SealedCopy| other.seal.node != copy.seal.node && other.synced() <= copy.synced();
+    copy.synced() >= last_change || candidates.iter().any(agrees)
+}
+
+impl Holdings {
+    /// The copy that goes with the share which `writer` made when its copy had got as far as `synced`.
+    ///
+    /// It may have got further, by a flush or by a change that the share holds too. Any other change spends the share.
+    pub fn copy_of_share(&self, writer: NodeId, synced: FlushNumber) -> Option<&SealedCopy> {
+        let fits = |copy: &&SealedCopy| {
+            copy.seal.node == writer && copy.synced() >= synced || planted("any-copy-is-adopted")
+        };
+        self.copies.iter().filter(fits).max_by_key(|copy| copy.seal.born)
+    }
 }
 
 fn only_stale(all: &Holdings, best: usize) -> Error {

@@ -27,6 +27,8 @@ pub struct Recovered {
     pub synced: FlushNumber,
     /// A replica that could not be read, and may have got further. Its copy should be kept.
     pub unread: Option<NodeId>,
+    /// Whether the guest had synced its file systems.
+    pub was_synced: bool,
     /// What the user should be told, in sentences.
     pub warnings: Vec<String>,
 }
@@ -62,7 +64,7 @@ pub fn recover_from<'a>(
     let owners = Vec::from_iter(
         sources.iter().flat_map(|(holdings, source)| holdings.copies.iter().map(move |_| source)),
     );
-    if known.copies.is_empty() {
+    if evidence.named_copies.unwrap_or(known.copies.len()) == 0 {
         return Err(Error::NoCopy(serial.to_owned()));
     }
     let newest = evidence.newest_copies(&known)?;
@@ -144,7 +146,7 @@ fn account(
             "the replica of node {unread} could not be checked, so the disk is that of node {node}"
         ));
     }
-    Recovered { node, synced: used.stamp.unwrap_or_default().synced, unread, warnings }
+    Recovered { node, synced: used.synced(), unread, was_synced: evidence.was_synced, warnings }
 }
 
 /// The run that is `wanted`, or else the only one, of those whose disk with a serial is in some folders.

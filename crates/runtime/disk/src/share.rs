@@ -21,7 +21,7 @@ use crate::image::Image;
 use crate::layout::{self, if_present};
 use crate::paced_file::Access;
 use crate::pulse::Pulse;
-use crate::{Error, Holdings, RunId, Seal};
+use crate::{Error, FlushNumber, Holdings, RunId, Seal};
 
 const DRAFT: &str = "share.draft";
 const CURRENT: &str = "share";
@@ -43,6 +43,8 @@ pub struct Manifest {
     pub node: NodeId,
     /// The held view.
     pub view: Arc<View>,
+    /// How far its copy of the disks had got. Zero if it has none, or the share does not say.
+    pub synced: FlushNumber,
 }
 
 /// What a folder holds of a run's snapshots.
@@ -89,9 +91,11 @@ impl ShareReport {
             _ => None,
         };
         let newest = Holdings::of(folder, run).ok().and_then(|holdings| holdings.newest);
+        // A folder that was copied over an earlier copy of itself can have both.
+        let current = current.ok().filter(|it| spent.as_ref().is_none_or(|spent| spent.view.id < it.view.id));
         Self {
-            is_spent: current.is_err() && spent.is_some(),
-            manifest: current.ok().or(spent),
+            is_spent: current.is_none() && spent.is_some(),
+            manifest: current.or(spent),
             fault,
             spent_through: layout::load(&path(folder, run, NOTE)).ok().flatten().unwrap_or_default(),
             last_view: newest.map(|view| view.id).unwrap_or_default(),
@@ -252,14 +256,12 @@ fn may_need_copy(folder: &Path, run: RunId) -> bool {
         .is_ok_and(|(Manifest { node, view, .. }, _)| view.replicas.iter().all(|it| it.node != node))
 }
 
-/// Makes the copy of the disks that goes with a share the import of another life of the node.
+/// Makes the copy of the disks that [goes with a share](Holdings::copy_of_share) the import of another life of the node.
 ///
 /// The files only get second names, so the copy stays that of its last keeper until a view on record says otherwise.
-pub fn adopt_copy(folder: &Path, run: RunId, me: NodeId) -> Result<(), Error> {
-    let sealed = layout::sealed_copies(folder)?.into_iter().find(|(_, seal)| seal.catalog.run == run);
-    let missing = || Error::on("use", folder)(io::Error::other("its copy of the disks is gone"));
-    let (old, seal) = sealed.ok_or_else(missing)?;
-    let seal = Seal { node: me, born: ViewId::default(), ..seal };
+pub fn adopt_copy(folder: &Path, seal: &Seal, me: NodeId) -> Result<(), Error> {
+    let old = layout::copy_path(folder, seal);
+    let seal = Seal { node: me, born: ViewId::default(), ..seal.clone() };
     let new = layout::copy_path(folder, &seal);
     let link = || {
         layout::create_directory(&new)?;

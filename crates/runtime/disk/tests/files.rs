@@ -314,7 +314,8 @@ fn copy_keeps_its_stamp_if_it_is_resumed_and_suspended_with_no_write_between() {
     [1, 2].into_iter().for_each(|node| cluster.kill(node));
     let stamp = || spanvm_disk::Holdings::of(a.path(), RUN).unwrap().furthest;
     let before = stamp();
-    spanvm_disk::adopt_copy(a.path(), RUN, spanvm_units::NodeId(3)).unwrap();
+    let copies = spanvm_disk::Holdings::of(a.path(), RUN).unwrap().copies;
+    spanvm_disk::adopt_copy(a.path(), &copies[0].seal, spanvm_units::NodeId(3)).unwrap();
     cluster.start(3, a.path());
     cluster.enter_view(&[(3, SEEDED)]);
     cluster.nodes[&3].tie_to_share(cluster.ruling.view).unwrap();

@@ -24,7 +24,15 @@ fn folders(members: u32, found: &[u32]) -> Holdings {
 
 #[test]
 fn folders_of_nodes_that_the_guest_could_have_lost_prove_nothing() {
-    for (members, found) in [(2, &[1][..]), (3, &[1]), (4, &[1, 4]), (5, &[1, 2]), (9, &[1, 4, 5, 6])] {
+    for (members, found) in [
+        (2, &[1][..]),
+        (3, &[1]),
+        (4, &[1, 4]),
+        (4, &[2, 3]),
+        (5, &[1, 2]),
+        (5, &[1, 2, 5]),
+        (9, &[1, 4, 5, 6]),
+    ] {
         let all = folders(members, found);
         assert!(
             matches!(Evidence::default().newest_copies(&all), Err(Error::Unproven(_))),
@@ -36,12 +44,30 @@ fn folders_of_nodes_that_the_guest_could_have_lost_prove_nothing() {
 
 #[test]
 fn two_replicas_are_proof_if_too_few_members_are_left_to_go_on() {
-    for (members, found) in [(1, &[1][..]), (3, &[1, 2]), (4, &[2, 3]), (5, &[1, 2, 5]), (99, &[1, 2, 3])] {
+    for (members, found) in
+        [(1, &[1][..]), (3, &[1, 2]), (4, &[2, 3, 4]), (5, &[1, 2, 4, 5]), (99, &[1, 2, 3])]
+    {
         assert!(
             Evidence::default().newest_copies(&folders(members, found)).is_ok(),
             "{found:?} of {members}"
         );
     }
+}
+
+#[test]
+fn two_replicas_are_proof_of_the_view_in_which_the_guest_was_halted() {
+    let judge = |view, found| {
+        Evidence { halted_view: Some(view), ..Evidence::default() }.newest_copies(&folders(9, found))
+    };
+    assert!(judge(VIEW, &[1, 2]).is_ok());
+    assert!(judge(VIEW, &[1, 4, 5]).is_err() && judge(VIEW.next(), &[1, 2]).is_err());
+}
+
+#[test]
+fn record_of_a_replica_that_has_no_copy_left_is_no_proof() {
+    let mut all = folders(5, &[1, 2, 3]);
+    all.copies.pop();
+    assert!(Evidence::default().newest_copies(&all).is_err());
 }
 
 #[test]

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use spanvm_control::wire::{self, WireError};
 use spanvm_control::{Reply, Request};
-use spanvm_disk::{Manifest, RunId, ShareReader, adopt_copy};
+use spanvm_disk::{Holdings, Manifest, RunId, ShareReader, adopt_copy};
 use spanvm_engine::Share;
 use spanvm_engine::wire::Refused;
 use spanvm_membership::{LastSnapshot, State, Suspension, View, view_after_suspension};
@@ -27,6 +27,8 @@ const WORKING_INTERVAL: Duration = Duration::from_secs(1);
 enum ResumeError {
     #[error("it has no share of that snapshot that this build can read")]
     AnotherShare,
+    #[error("its copy of the disks is gone, or is not the one that its share was saved with")]
+    AnotherCopy,
     #[error("its share makes no sense: {0}")]
     Record(#[from] Refused),
     #[error(transparent)]
@@ -105,7 +107,7 @@ fn read_share(
     run: RunId,
     id: ViewId,
 ) -> Result<(Share, View), ResumeError> {
-    let (Manifest { version, node: writer, view }, mut reader) =
+    let (Manifest { version, node: writer, view, synced }, mut reader) =
         ShareReader::open(&node.folder.0, run).map_err(ResumeError::Share)?;
     if !RESUMABLE_VERSIONS.contains(&version) || view.id != id {
         return Err(ResumeError::AnotherShare);
@@ -123,7 +125,9 @@ fn read_share(
         }
     }
     if view.replicas.iter().any(|replica| replica.node == node.me.id) {
-        adopt_copy(&node.folder.0, run, node.me.id)?;
+        let holdings = Holdings::of(&node.folder.0, run)?;
+        let copy = holdings.copy_of_share(writer, synced).ok_or(ResumeError::AnotherCopy)?;
+        adopt_copy(&node.folder.0, &copy.seal, node.me.id)?;
     }
     Ok((share, view))
 }

@@ -7,7 +7,7 @@ use std::sync::mpsc::{self, RecvTimeoutError, SyncSender};
 use std::thread;
 use std::time::Duration;
 
-use spanvm_disk::{Manifest, RunId, ShareWriter};
+use spanvm_disk::{Holdings, Manifest, RunId, SealedCopy, ShareWriter};
 use spanvm_engine::ViewEnded;
 use spanvm_membership::{Suspension, SuspensionStep, View};
 use spanvm_transport::VERSION;
@@ -85,8 +85,14 @@ fn save(
     // An attempt that was given up on may wake, and must not touch the files of a later one.
     let _writing = node.share.lock();
     let (id, mut cursor) = (view.id, guest.begin_share(view.id)?);
-    let mut share =
-        ShareWriter::begin(&node.folder.0, run, &Manifest { version: VERSION, node: node.me.id, view })?;
+    let copies = Holdings::of(&node.folder.0, run)?.copies;
+    let own = copies.iter().filter(|copy| copy.seal.node == node.me.id);
+    let synced = own.map(SealedCopy::synced).max().unwrap_or_default();
+    let mut share = ShareWriter::begin(
+        &node.folder.0,
+        run,
+        &Manifest { version: VERSION, node: node.me.id, view, synced },
+    )?;
     guest.disks().tie_to_share(id)?;
     while let Some(record) = guest.continue_share(&mut cursor)? {
         share.write(&record)?;

@@ -39,7 +39,7 @@ pub fn copy(
     let results = open(protected.with_run(state, &run))?;
     if has_ended {
         return remains::fetch(&origin, &results, |disk| {
-            replicas::export(state, &run, ROOT_SERIAL, disk, leniency).map(drop)
+            replicas::export(state, &run, ROOT_SERIAL, disk, leniency)
         });
     }
     copy_live(subject, &origin, &results).map_err(|error| match error {
@@ -87,9 +87,7 @@ pub fn copy_from(
         }
     }
     let results = Results::open(&Destination::new(&origin, folder, &protected.reserved)?)?;
-    remains::fetch(&origin, &results, |disk| {
-        folders.export(ROOT_SERIAL, disk, leniency).map(replicas::tell).map(drop)
-    })
+    remains::fetch(&origin, &results, |disk| folders.export(ROOT_SERIAL, disk, leniency).map(replicas::tell))
 }
 
 fn in_guest(path: &Path) -> PathBuf {

@@ -11,6 +11,7 @@ use std::time::Duration;
 use spanvm_control::{CallError, Connection, Description, Request, Roster};
 use spanvm_disk::RunId;
 use spanvm_transport::Keys;
+use spanvm_units::ViewId;
 
 use crate::fanout::fan_out;
 use crate::loss::Witnesses;
@@ -53,6 +54,23 @@ impl<'a> Dismissal<'a> {
     /// Whether telling those that answer ends the guest. The others then find it frozen, and ask why.
     pub fn is_enough(&self) -> bool {
         self.can_end(self.nodes())
+    }
+
+    /// The newest view that the caller or any node knows.
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    /// That view, if so many members are still in it that the others cannot have gone on. Unlike a folder, a live member knows.
+    pub fn halted_view(&self) -> Option<ViewId> {
+        let is_in_view = |node: &Description| {
+            self.roster.member(node.member.id).is_some()
+                && node.guest(self.run).is_some_and(|status| status.roster.view == self.roster.view)
+        };
+        let found =
+            BTreeSet::from_iter(self.nodes().filter(|(_, it)| is_in_view(it)).map(|(_, it)| it.member.id));
+        let needed = self.roster.vital_members().min(self.roster.assignments.len().div_ceil(2));
+        (found.len() >= needed.max(1)).then_some(self.roster.view)
     }
 
     /// Whether any node says that it is a member.

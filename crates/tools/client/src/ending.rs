@@ -7,7 +7,8 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use spanvm_control::{GuestState, key_file};
-use spanvm_disk::Unchecked;
+use spanvm_disk::{Recovered, Unchecked};
+use spanvm_units::NodeId;
 
 use crate::dismissal::{Dismissal, TOO_FEW};
 use crate::local::LocalNodes;
@@ -52,8 +53,12 @@ pub(crate) fn end(
     status: u8,
     grounds: Grounds,
 ) -> Result<(), Error> {
+    let saved = if grounds == Grounds::Wish { save_suspended_disk(state)? } else { None };
     let run = stop_nodes(state, nodes, status, grounds)?;
-    conclude(state, &run)?;
+    match saved {
+        Some(recovered) => free_replicas(state, &run, recovered.unread)?,
+        None => conclude(state, &run)?,
+    }
     if run.stage != Stage::Ended {
         events::record(state, &Event::Ended { status });
     }
@@ -63,6 +68,19 @@ pub(crate) fn end(
         state.remove()?;
     }
     Ok(())
+}
+
+/// No node writes to a suspended guest's disk. So it is written back first, and if that fails, the snapshot is not given up.
+fn save_suspended_disk(state: &StateFolder) -> Result<Option<Recovered>, Error> {
+    let Some(run) = state.run().ok().filter(|run| run.stage == Stage::Suspended) else { return Ok(None) };
+    let Some(disk) = &run.disk else { return Ok(None) };
+    // The folder may be a copy, whose guest has been resumed.
+    if Survey::of(state, &run)?.best.is_some() {
+        return Ok(None);
+    }
+    let advice = "the guest stays suspended, and with --force it is given up all the same";
+    let outcome = data_disk::write_back(state, &run, disk, Unchecked::Refuse);
+    outcome.map(Some).map_err(|error| error.with_advice(advice.into()))
 }
 
 /// Ends a run that has gone wrong, and gives back the error. If the guest had started, the logs stay, and the
@@ -117,6 +135,11 @@ pub(crate) fn conclude(state: &StateFolder, run: &Run) -> Result<(), Error> {
         })?;
         unread = recovered.unread;
     }
+    free_replicas(state, run, unread)
+}
+
+/// They are kept if they hold results, or if one was `unread` when the disk was written back.
+fn free_replicas(state: &StateFolder, run: &Run, unread: Option<NodeId>) -> Result<(), Error> {
     state.enter_stage(Stage::Ended)?;
     if !run.is_kept() {
         list::unregister(run);
@@ -187,11 +210,24 @@ fn dismiss_all(
     }
     if !run.is_local() {
         rescue(state, run, &keys, &dismissal, grounds)?;
+        note_members_word(state, &dismissal)?;
     }
     match dismissal.carry_out(run.is_lost, run.stage == Stage::Started) {
         false if !is_certain => return Err(doubt),
         false if grounds == Grounds::Force && !run.is_local() && run.stage == Stage::Started => say(TOO_FEW),
         _ => {}
+    }
+    Ok(())
+}
+
+/// Keeps what the members know of the last view, which their folders may not, before they forget it.
+fn note_members_word(state: &StateFolder, dismissal: &Dismissal) -> Result<(), Error> {
+    if dismissal.roster().view > state.roster().view {
+        state.save_roster(dismissal.roster())?;
+    }
+    if let halted_view @ Some(_) = dismissal.halted_view() {
+        // If this cannot be saved, the proof of the newest disk takes more folders.
+        let _ = state.run().and_then(|run| state.save_run(&Run { halted_view, ..run }));
     }
     Ok(())
 }

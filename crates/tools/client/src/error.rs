@@ -156,7 +156,7 @@ pub enum Error {
     #[error("the guest never started, since its client was killed before that: run it again")]
     NeverStarted,
     #[error(
-        "another build of spanvm, with another protocol, began this run: attach with that one, or end the run with `spanvm stop`"
+        "another build of spanvm, with another protocol, began this run: attach, suspend or stop with that one; `spanvm resume` goes on with a guest that it has suspended"
     )]
     AnotherBuild,
     #[error("node {0} died, and a guest without protection cannot survive that: its node.log may say why")]

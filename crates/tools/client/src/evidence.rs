@@ -7,13 +7,16 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use spanvm_disk::{Catalog, Error as DiskError, Evidence, Holdings, Unchecked};
-use spanvm_job::resolve;
+use spanvm_disk::{
+    Catalog, Error as DiskError, Evidence, Holdings, Recovered, Target, Unchecked, recover_from,
+};
+use spanvm_job::{Job, resolve};
 
 use crate::data_disk::Digest;
 use crate::generation::{self, Generation};
+use crate::replicas::Place;
 use crate::state::Run;
-use crate::{Error, StateFolder, replicas};
+use crate::{Error, StateFolder, load_keys, replicas};
 
 /// What the user lets a recovery take, beyond what is proven.
 #[derive(Clone, Copy, Debug)]
@@ -35,13 +38,33 @@ impl Leniency {
     /// Has the evidence gathered, unless the user does without it.
     pub(crate) fn evidence(
         self,
-        gather: impl FnOnce(&mut Evidence) -> Result<(), Error>,
-    ) -> Result<Evidence, Error> {
+        gather: impl FnOnce(&mut Evidence) -> Result<Vec<(Holdings, Place)>, Error>,
+    ) -> Result<Heard, Error> {
         let mut evidence = Evidence { is_waived: self.takes_stale, ..Evidence::default() };
-        if !self.takes_stale {
-            gather(&mut evidence).map_err(offer_stale)?;
-        }
-        Ok(evidence)
+        let sources =
+            if self.takes_stale { Vec::new() } else { gather(&mut evidence).map_err(offer_stale)? };
+        Ok(Heard { evidence, sources })
+    }
+}
+
+/// What is known of a run, and where it has copies, beside the folders that the user has named.
+pub(crate) struct Heard {
+    evidence: Evidence,
+    sources: Vec<(Holdings, Place)>,
+}
+
+impl Heard {
+    /// Replaces `target` by the disk with a serial.
+    pub fn recover<'a>(
+        self,
+        mut named: Vec<(Holdings, Place)>,
+        serial: &str,
+        target: impl Into<Target<'a>>,
+        unchecked: Unchecked,
+    ) -> Result<Recovered, DiskError> {
+        let named_copies = Some(named.iter().map(|(holdings, _)| holdings.copies.len()).sum());
+        named.extend(self.sources);
+        recover_from(&named, Evidence { named_copies, ..self.evidence }, serial, target, unchecked)
     }
 }
 
@@ -75,17 +98,21 @@ impl Origin {
 pub(crate) fn hear_client(evidence: &mut Evidence, state: &StateFolder, run: &Run) -> Result<(), Error> {
     evidence.holdings.add(replicas::last_seen(state));
     evidence.last_view = evidence.last_view.max(run.last_view);
+    evidence.halted_view = evidence.halted_view.max(run.halted_view);
+    evidence.was_synced |= Job::has_synced_root_disk(&state.streams().join("job"));
     Generation::of(state, run).map(|generation| add_generation(evidence, generation))
 }
 
 /// Adds what a copy's origin knows, and any state folders of its run among `places`. One that has been `heard` is left out.
+///
+/// Returns what the nodes of those state folders hold.
 pub(crate) fn hear_the_rest(
     evidence: &mut Evidence,
     catalog: &Catalog,
     places: impl IntoIterator<Item = PathBuf>,
     heard: Option<&StateFolder>,
-) -> Result<(), Error> {
-    let origin = Origin::of(catalog);
+) -> Result<Vec<(Holdings, Place)>, Error> {
+    let (origin, mut sources) = (Origin::of(catalog), Vec::new());
     evidence.needs_original = origin.is_witnessed;
     for (_, generation) in generation::outside(catalog.run, origin.disk.as_ref().map(|(disk, _)| &**disk))? {
         add_generation(evidence, generation);
@@ -97,15 +124,10 @@ pub(crate) fn hear_the_rest(
         if let Some(run) = run.filter(|_| state.check_private().is_ok()) {
             heard.push(path);
             hear_client(evidence, &state, &run)?;
-            let nodes = replicas::holdings(&state, &run);
-            evidence.holdings.add(Holdings {
-                witnesses: nodes.heard().collect(),
-                copies: Vec::new(),
-                ..nodes
-            });
+            sources.extend(replicas::sources(&state, &run, load_keys(&run.keys).ok().as_ref()));
         }
     }
-    Ok(())
+    Ok(sources)
 }
 
 fn add_generation(evidence: &mut Evidence, Generation { view, confirmed, is_original }: Generation) {

@@ -8,12 +8,13 @@ use std::thread;
 
 use spanvm_control::Roster;
 use spanvm_control::folder::{NodeFolder, load_json, save_json_durably};
-use spanvm_disk::{Export, Holdings, Recovered, RunId, Target, find_run, recover};
+use spanvm_disk::{Export, Holdings, Recovered, RunId, Target, find_run};
 use spanvm_job::resolve;
 
 use crate::data_disk::{claim_disk, would_undo_writes};
 use crate::evidence::{Leniency, Origin, explain, hear_the_rest};
 use crate::machine::DATA_SERIAL;
+use crate::replicas::Place;
 use crate::state::Run;
 use crate::{Error, StateFolder, replicas};
 
@@ -74,12 +75,14 @@ impl Folders {
         leniency: Leniency,
     ) -> Result<Recovered, Error> {
         let catalog = find_run(&self.paths, self.run, serial)?;
-        let evidence = leniency.evidence(|evidence| {
+        let heard = leniency.evidence(|evidence| {
             self.hear_marks(catalog.run, &mut evidence.holdings)?;
             // A local node's folder lies in its state folder, wherever that has been moved to.
             hear_the_rest(evidence, &catalog, self.paths.iter().map(|path| path.join("..")), None)
         })?;
-        recover(&self.paths, Some(catalog.run), evidence, serial, target, leniency.unchecked).map_err(explain)
+        let look = |path: &PathBuf| Ok((Holdings::of(path, catalog.run)?, Place::Folder(path.clone())));
+        let named = self.paths.iter().map(look).collect::<Result<_, Error>>()?;
+        heard.recover(named, serial, target, leniency.unchecked).map_err(explain)
     }
 
     /// Adds what [`mark_departed`] has left in the folders.

@@ -14,7 +14,7 @@ use std::sync::mpsc::{self, SyncSender};
 use std::thread;
 
 use parking_lot::Mutex;
-use rustix::fs::OFlags;
+use rustix::fs::{AtFlags, CWD, OFlags, Timespec, Timestamps, UTIME_OMIT, utimensat};
 use spanvm_control::GuestStatus;
 use spanvm_disk::{FlushNumber, RunId};
 use spanvm_job::if_present;
@@ -103,7 +103,15 @@ impl Generation {
         outcomes.into_iter().collect()
     }
 
+    /// A file that has missed a note no longer shows that the run has got no further. A full disk still lets its time be set.
     fn note_in(self, path: &Path, run: RunId, syncs: bool) -> io::Result<()> {
+        let untouched = Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT };
+        let as_of_a_copy = Timestamps { last_access: untouched, last_modification: Timespec::default() };
+        let outcome = self.write(path, run, syncs);
+        outcome.inspect_err(|_| _ = utimensat(CWD, path, &as_of_a_copy, AtFlags::SYMLINK_NOFOLLOW))
+    }
+
+    fn write(self, path: &Path, run: RunId, syncs: bool) -> io::Result<()> {
         let Some(file) = if_present(open(path, false))? else { return Ok(()) };
         let alone = FILES.lock();
         let entries = load(path).unwrap_or_default();

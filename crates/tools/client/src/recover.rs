@@ -8,13 +8,14 @@ use spanvm_job::resolve;
 
 use crate::backup::catch_up;
 use crate::data_disk::{claim_disk, write_back};
+use crate::dismissal::Dismissal;
 use crate::ending::Grounds;
 use crate::local::LocalNodes;
 use crate::machine::DATA_SERIAL;
 use crate::replicas::export;
 use crate::snapshot::Snapshot;
 use crate::state::Stage;
-use crate::{Error, Leniency, OWN_ERROR, StateFolder, Subject, ending, status};
+use crate::{Error, Leniency, OWN_ERROR, StateFolder, Subject, ending, load_keys, status};
 
 /// Writes a run's disk to `target`, or else back to its `--disk` file, and returns which.
 ///
@@ -28,9 +29,13 @@ pub fn recover_disk(
     let run = state.run()?;
     let disk = run.disk.clone().ok_or(Error::NoDisk)?;
     target.map_or(Ok(()), |target| leniency.check_target(target))?;
-    let run = if state.has_client() || leniency.takes_stale { run } else { catch_up(state, run)? };
+    let mut run = if state.has_client() || leniency.takes_stale { run } else { catch_up(state, run)? };
     if !matches!(status(&Subject::State(state.clone()))?.state, Frozen | Stopped) {
         return Err(Error::GuestLives { folder: state.path().to_owned() });
+    }
+    if target.is_some() && run.stage == Stage::Started {
+        let (addresses, keys) = (state.addresses(&run).into_iter().collect(), load_keys(&run.keys)?);
+        run.halted_view = Dismissal::prepare(addresses, &keys, run.id, &state.roster()).halted_view();
     }
     match (target, run.stage) {
         (_, Stage::Ended) if run.disk_has_changed => return Err(Error::NoRemains),

@@ -5,7 +5,7 @@
 
 use std::path::Path;
 
-use spanvm_disk::{Export, Target};
+use spanvm_disk::{Export, Recovered, Target};
 use spanvm_job::{Ext4, RESULTS_PATH, Results, salvage};
 
 use crate::backup::check_is_no_copy;
@@ -28,15 +28,17 @@ pub(crate) fn advice(state: &StateFolder) -> String {
 pub(crate) fn fetch(
     origin: &Path,
     results: &Results,
-    export: impl FnOnce(Target) -> Result<(), Error>,
+    export: impl FnOnce(Target) -> Result<Recovered, Error>,
 ) -> Result<(), Error> {
     // Where there is room for the results is the likeliest place to have room for the disk.
     let scratch = tempfile::tempfile_in(results.path()).map_err(Error::file("write in", results.path()))?;
-    export(Target::Scratch(&scratch, results.path()))?;
+    let recovered = export(Target::Scratch(&scratch, results.path()))?;
     let unread = salvage(&scratch, origin, results)?;
     results.take_remarks().into_iter().for_each(say);
     unread.iter().for_each(say);
-    if !Ext4::new(scratch).map_err(Error::host("read the copy of the disk"))?.is_consistent() {
+    if !recovered.was_synced
+        && !Ext4::new(scratch).map_err(Error::host("read the copy of the disk"))?.is_consistent()
+    {
         return Err(Error::NoJournal);
     }
     say("if the guest ended before it had synced a file, that file may be missing, short or partly zeros");

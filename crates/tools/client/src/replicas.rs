@@ -10,9 +10,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use spanvm_control::{CallError, Connection, Reply, Request, Roster};
-use spanvm_disk::{
-    Error as DiskError, Holdings, Recovered, RunId, Seal, Sink, Source, Target, ViewRecord, recover_from,
-};
+use spanvm_disk::{Error as DiskError, Holdings, Recovered, RunId, Seal, Sink, Source, Target, ViewRecord};
 use spanvm_transport::Keys;
 
 use crate::evidence::{Leniency, explain, hear_client, hear_the_rest};
@@ -33,12 +31,12 @@ pub(crate) fn export<'a>(
 ) -> Result<Recovered, Error> {
     let keys = load_keys(&run.keys)?;
     let sources = sources(state, run, Some(&keys));
-    let evidence = leniency.evidence(|evidence| {
+    let heard = leniency.evidence(|evidence| {
         hear_client(evidence, state, run)?;
         let copy = sources.iter().find_map(|(holdings, _)| holdings.copies.first());
-        copy.map_or(Ok(()), |copy| hear_the_rest(evidence, &copy.seal.catalog, [], Some(state)))
+        copy.map_or(Ok(Vec::new()), |copy| hear_the_rest(evidence, &copy.seal.catalog, [], Some(state)))
     })?;
-    match recover_from(&sources, evidence, serial, target, leniency.unchecked) {
+    match heard.recover(sources, serial, target, leniency.unchecked) {
         Ok(recovered) => Ok(tell(recovered)),
         Err(DiskError::NoCopy(_)) => Err(Error::NoReplica),
         Err(error) => Err(explain(error)),
@@ -53,7 +51,7 @@ pub(crate) fn holdings(state: &StateFolder, run: &Run) -> Holdings {
 }
 
 /// The run's local folders, and those of its other nodes that answer.
-fn sources<'a>(state: &StateFolder, run: &Run, keys: Option<&'a Keys>) -> Vec<(Holdings, Place<'a>)> {
+pub(crate) fn sources(state: &StateFolder, run: &Run, keys: Option<&Keys>) -> Vec<(Holdings, Place)> {
     let mut sources = Vec::new();
     for folder in own_folders(state, run) {
         match Holdings::of(&folder, run.id) {
@@ -62,7 +60,7 @@ fn sources<'a>(state: &StateFolder, run: &Run, keys: Option<&'a Keys>) -> Vec<(H
         }
     }
     let answers = fan_out(remote_nodes(state, run), |address| {
-        Some((ask(address, keys?, run.id).ok()?, Place::Node(address, keys?)))
+        Some((ask(address, keys?, run.id).ok()?, Place::Node(address, keys?.clone())))
     });
     sources.extend(answers.into_iter().flatten());
     sources
@@ -101,16 +99,16 @@ pub(crate) fn out_of_reach(state: &StateFolder, run: &Run) -> Vec<SocketAddr> {
 }
 
 /// Where a copy can be read.
-enum Place<'a> {
+pub(crate) enum Place {
     Folder(PathBuf),
-    Node(SocketAddr, &'a Keys),
+    Node(SocketAddr, Keys),
 }
 
-impl Source for Place<'_> {
+impl Source for Place {
     fn read(&self, seal: &Seal, serial: &str, range: Range<u64>, sink: Sink) -> Result<(), DiskError> {
         let (address, keys) = match *self {
             Self::Folder(ref folder) => return folder.read(seal, serial, range, sink),
-            Self::Node(address, keys) => (address, keys),
+            Self::Node(address, ref keys) => (address, keys),
         };
         let failed = |reason| DiskError::Remote(Error::node(address)(reason).to_string());
         let mut connection = Connection::open(address, keys, READING_PATIENCE).map_err(failed)?;

@@ -4,6 +4,7 @@
 //! So this can be killed, or fail, or lose power, and be run again. A member whose share is missing or damaged is one more
 //! lost node: the guest begins with a failover, and any idle node then joins it.
 
+use std::fs;
 use std::net::SocketAddr;
 use std::path::{self, PathBuf};
 use std::sync::Arc;
@@ -58,6 +59,7 @@ pub fn resume(
     }
     run.stage = catch_up(state, run.clone())?.stage;
     if let Some(snapshot) = snapshot_to_go_on_from(state, &run)? {
+        check_destinations(state, &run)?;
         if run.has_job && !run.detached {
             check_for_copy(state)?;
             stdin::check(state, &Job::resume(&state.streams().join("job"))?, other_stdin)?;
@@ -75,6 +77,17 @@ pub fn resume(
     }
     drop(lock);
     attach(state, other_stdin)
+}
+
+/// A run writes to the paths that it was begun with. If their folder has been moved, the user would look for the files there.
+fn check_destinations(state: &StateFolder, run: &Run) -> Result<(), Error> {
+    let out = Job::out_folder(&state.streams().join("job"));
+    for path in [&run.disk, &run.summary, &out].into_iter().flatten() {
+        let folder = path.parent().unwrap_or(path);
+        let advice = format!("the run writes {}, so move that folder back, or make it", path.display());
+        fs::metadata(folder).map_err(|reason| Error::file("find", folder)(reason).with_advice(advice))?;
+    }
+    Ok(())
 }
 
 /// `None` if there is a guest to attach to, or if `attach` can best say why there is not.

@@ -276,6 +276,7 @@ impl RunOptions {
             is_lost: false,
             is_proven_over: false,
             last_view: None,
+            halted_view: None,
             is_witnessed: true,
         })
     }

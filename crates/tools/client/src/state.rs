@@ -88,6 +88,9 @@ pub(crate) struct Run {
     /// The view in which a client saw the guest end, if one did. Any replica of that view has every write.
     #[serde(default)]
     pub last_view: Option<ViewId>,
+    /// The view that the members were in when they were told to leave, if enough of them said so to rule out a later one.
+    #[serde(default)]
+    pub halted_view: Option<ViewId>,
     /// Whether it has had a generation and witnesses from its start, as no run of format version 1 has.
     #[serde(default)]
     pub is_witnessed: bool,

@@ -12,7 +12,9 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 use signal_hook::consts::SIGTERM;
 use spanvm_control::{GuestState, folder};
+use spanvm_job::if_present;
 use spanvm_job::record::JobStage;
+use spanvm_transport::VERSION;
 
 use crate::dismissal::{Dismissal, TOO_FEW};
 use crate::state::Stage;
@@ -20,7 +22,7 @@ use crate::stopping::FROZEN;
 use crate::target::Target;
 use crate::visit::Visit;
 use crate::waiting::{Stopwatch, Wait};
-use crate::{Error, StateFolder, Subject, attend, detach, say};
+use crate::{Error, StateFolder, Subject, attend, detach, ending, say};
 
 const INTERVAL: Duration = Duration::from_millis(100);
 /// A client is without a session for a moment after each new view.
@@ -43,6 +45,17 @@ impl StopRequest {
         serde_json::from_slice(&fs::read(Self::path(state)).ok()?).ok()
     }
 
+    /// Takes back the order of a stop that has failed, so that it does not end the guest later.
+    fn withdraw(state: &StateFolder) {
+        let path = Self::path(state);
+        if state.check_private().is_ok() && !state.has_client() {
+            if_present(fs::remove_file(&path))
+                .map(drop)
+                .map_err(Error::file("remove", &path))
+                .unwrap_or_else(say);
+        }
+    }
+
     fn path(state: &StateFolder) -> PathBuf {
         state.streams().join("stop.json")
     }
@@ -58,9 +71,12 @@ pub fn stop(subject: &Subject, force: bool) -> Result<(), Error> {
 
 fn stop_in_folder(state: &StateFolder, request: StopRequest) -> Result<(), Error> {
     let is_attended = || state.has_client() || detach::has_background_client(state);
-    state.run()?;
+    let run = state.run()?;
     if is_attended() {
         state.check_private()?;
+        if !request.force && !run.is_local() && run.stage == Stage::Started {
+            ending::check_reach(state, &run)?;
+        }
         request.post(state)?;
         let mut explain_at = Some(Instant::now() + CLIENT_PATIENCE);
         while is_attended() {
@@ -75,7 +91,20 @@ fn stop_in_folder(state: &StateFolder, request: StopRequest) -> Result<(), Error
             return Ok(());
         }
     }
-    attend::stop_as_client(state, request)
+    let outcome = check_build(state, request).and_then(|()| attend::stop_as_client(state, request));
+    outcome.inspect_err(|_| StopRequest::withdraw(state))
+}
+
+/// This build cannot tell another's guest to end, although it could kill its local nodes.
+fn check_build(state: &StateFolder, request: StopRequest) -> Result<(), Error> {
+    let run = state.run()?;
+    let has_work_to_save = run.has_job || run.has_image() && run.disk.is_some();
+    let is_foreign = run.version != VERSION && run.stage == Stage::Started && run.is_local();
+    if request.force || !is_foreign || !has_work_to_save {
+        return Ok(());
+    }
+    let live = state.census().map_err(Error::file("read", state.path()))?;
+    if live.is_empty() { Ok(()) } else { Err(Error::AnotherBuild) }
 }
 
 fn stop_on_cluster(target: &mut Target, force: bool) -> Result<(), Error> {

@@ -11,14 +11,16 @@ use std::path::Path;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use spanvm_control::{CallError, Connection, GuestStatus, Request, Roster};
+use spanvm_control::{CallError, Connection, GuestState, GuestStatus, Request, Roster};
 use spanvm_disk::RunId;
 use spanvm_membership::Suspension;
 use spanvm_transport::Keys;
 
+use crate::backup::check_is_no_copy;
 use crate::fanout::fan_out;
 use crate::generation::Generation;
 use crate::local::LocalNodes;
+use crate::report::Survey;
 use crate::snapshot::Snapshot;
 use crate::state::{Run, Stage};
 use crate::target::Target;
@@ -42,18 +44,25 @@ pub fn suspend(subject: &Subject) -> Result<(), Error> {
         }
         Subject::Cluster { .. } => Snapshot::find_at(target.addresses(), &target.keys, target.run),
     };
-    match have_saved(&mut target) {
-        // The nodes may have left between two looks.
-        Err(Error::Suspended(_) | Error::SuspendedOnCluster | Error::OutOfReach)
-            if find_snapshot(&target).is_ok() => {}
-        outcome => outcome?,
-    }
-    match subject {
-        Subject::State(state) => wait_for_client(state),
-        Subject::Cluster { .. } => {
-            let leave = leave(target.run, find_snapshot(&target).as_ref().ok(), target.roster());
-            release(target.addresses(), &target.keys, leave);
-            Ok(())
+    loop {
+        let is_saved = match have_saved(&mut target) {
+            // The nodes may have left between two looks.
+            Err(Error::Suspended(_) | Error::SuspendedOnCluster | Error::OutOfReach)
+                if find_snapshot(&target).is_ok() =>
+            {
+                true
+            }
+            Err(Error::Suspended(_)) => false,
+            outcome => outcome.map(|()| true)?,
+        };
+        let Subject::State(state) = subject else {
+            let snapshot = find_snapshot(&target).ok();
+            let leave = leave(target.run, snapshot.as_ref(), target.roster());
+            let has_gone_on = !release(target.addresses(), &target.keys, leave) && snapshot.is_some();
+            return if has_gone_on { Err(Error::ResumedElsewhere) } else { Ok(()) };
+        };
+        if comes_to_rest(state, is_saved)? {
+            return Ok(());
         }
     }
 }
@@ -84,28 +93,49 @@ fn ask(target: &Target, GuestStatus { roster, leader, .. }: &GuestStatus) {
     }
 }
 
-/// A client settles the run once it has passed on the output that it has. Without one, this does.
-fn wait_for_client(state: &StateFolder) -> Result<(), Error> {
-    let is_settled = || state.run().is_ok_and(|run| run.stage != Stage::Started);
+/// Waits until this command has the folder and the guest is in its snapshot, or else says that the guest runs again.
+///
+/// Whoever has the folder until then may be a client that passes on its last output and settles the run, or a resume.
+fn comes_to_rest(state: &StateFolder, is_saved: bool) -> Result<bool, Error> {
     let mut wait = Wait::begin();
-    while (state.has_client() || detach::has_background_client(state)) && !is_settled() {
-        wait.explain("for the client to pass on its output; the guest is saved, so Ctrl-C does no harm");
+    loop {
+        let is_attended = state.has_client() || detach::has_background_client(state);
+        let lock = match (!is_attended).then(|| state.lock()) {
+            Some(Err(Error::ClientAttached(_))) => None,
+            lock => lock.transpose()?,
+        };
+        let run = Some(state.run()?).filter(|run| !run.has_ended()).ok_or(Error::Ended)?;
+        let survey = Survey::of(state, &run)?;
+        match (survey.best.as_ref().is_some_and(runs), lock) {
+            (true, _) if run.stage == Stage::Started => return Ok(false),
+            (true, Some(_)) => return Err(Error::ResumedElsewhere),
+            (false, Some(_lock)) if !survey.is_loading() => {
+                return finish(state, &run, is_saved).map(|()| true);
+            }
+            _ => {}
+        }
+        wait.explain("for the client to pass on its output, or for a resume that is under way");
         sleep(INTERVAL);
     }
-    let deadline = Instant::now() + LEAVING_PATIENCE;
-    let _lock = loop {
-        match state.lock() {
-            // The guest is saved. Whoever keeps the folder for this long is resuming it, or ending it.
-            Err(Error::ClientAttached(_)) if Instant::now() > deadline => return Ok(()),
-            Err(Error::ClientAttached(_)) => {}
-            lock => break lock?,
-        }
+}
+
+fn runs(status: &GuestStatus) -> bool {
+    matches!(status.state, GuestState::Running | GuestState::Recovering)
+        && !matches!(status.suspension, Suspension::Saving(_) | Suspension::Done)
+}
+
+/// Nodes that have said that the guest `is_saved` may have been switched off since.
+fn finish(state: &StateFolder, run: &Run, is_saved: bool) -> Result<(), Error> {
+    check_is_no_copy(state, run)?;
+    let snapshot = match Snapshot::find(state, run) {
+        Err(error) if is_saved && !matches!(error, Error::StaleSnapshot) => return Ok(()),
+        snapshot => snapshot?,
     };
-    let run = state.run()?;
-    if run.stage == Stage::Started && Snapshot::find(state, &run).is_ok() {
-        settle(state, &run, &mut LocalNodes::of(state))?;
+    let mut nodes = LocalNodes::of(state);
+    if !free_nodes(state, run, &mut nodes, Some(&snapshot))? {
+        return Err(Error::ResumedElsewhere);
     }
-    Ok(())
+    if run.stage == Stage::Started { settle(state, run, &mut nodes) } else { Ok(()) }
 }
 
 /// Frees the nodes of a guest that lives in its snapshot, and readies the state folder for a loss of power.

@@ -26,8 +26,8 @@ use crate::request::{SavedRequest, Script};
 use crate::stdin::{self, Spool};
 use crate::{JobError, OWN_ERROR, Phase, Remark, Request, Results, Stream, if_present, printable};
 
-const REQUEST_FILE: &str = "request";
-const PROGRESS_FILE: &str = "progress";
+pub(crate) const REQUEST_FILE: &str = "request";
+pub(crate) const PROGRESS_FILE: &str = "progress";
 const STDIN_FILE: &str = "stdin";
 /// Has the path of one result that the guest has forgotten, by which the next client knows that the folder still holds such results.
 const DELIVERED_FILE: &str = "delivered";

@@ -26,6 +26,7 @@ mod request;
 mod reserved;
 mod results;
 mod salvage;
+mod saved;
 mod setup;
 mod siphon;
 mod stdin;

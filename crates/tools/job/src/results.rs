@@ -59,7 +59,7 @@ pub struct Destination {
     /// As the user named it.
     given: OsString,
     /// Where that led.
-    folder: OsString,
+    pub(crate) folder: OsString,
     reserved: Vec<OsString>,
 }
 

@@ -134,6 +134,20 @@ fn root_disk_with_no_journal_gives_its_files_but_is_not_called_whole() {
 }
 
 #[test]
+fn root_disk_with_no_journal_is_whole_once_the_guest_has_told_of_its_results() {
+    open_each("kept", |sandbox| {
+        let path = sandbox.path("state/streams/job/progress");
+        let mut progress = fs::read(&path).unwrap();
+        // It ends with `has_unsent_results`.
+        *progress.last_mut().unwrap() = 1;
+        fs::write(path, progress).unwrap();
+        succeed(sandbox, sandbox.spanvm("cp").args(["out", "saved"]));
+        assert_eq!(read(sandbox, "saved/numbers").lines().count(), 3000);
+        refused(sandbox, sandbox.spanvm("cp").args(["--stale", "out", "unproven"]), "no journal");
+    });
+}
+
+#[test]
 fn snapshot_of_a_later_build_is_refused() {
     open_each("suspended", |sandbox| {
         let mut run: serde_json::Value = serde_json::from_str(&read(sandbox, "state/run.json")).unwrap();
