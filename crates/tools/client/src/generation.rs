@@ -7,22 +7,21 @@
 //! wrote while the guest ran. A file names its own inode, and no tool that puts its time of modification back can do so with its time of change.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, SyncSender};
 use std::thread;
 
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, CWD, OFlags, Timespec, Timestamps, UTIME_OMIT, utimensat};
+use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_OMIT, utimensat};
 use spanvm_control::GuestStatus;
 use spanvm_disk::{FlushNumber, RunId};
-use spanvm_job::if_present;
 use spanvm_units::ViewId;
 
 use crate::outlet::{FileId, identify};
 use crate::state::Run;
-use crate::{Error, StateFolder, witness};
+use crate::{Error, StateFolder, trusted, witness};
 
 const SECTOR_BYTES: usize = 512;
 /// So many runs of one `--disk` fit in a sector.
@@ -72,7 +71,7 @@ pub(crate) fn create_files(state: &StateFolder, run: &Run) -> Result<(), Error> 
         witnesses_files(run.id).for_each(|path| _ = open(&path, true));
     }
     own_files(state, run)
-        .try_for_each(|path| if_present(open(&path, true)).map(drop).map_err(Error::file("write", &path)))
+        .try_for_each(|path| open(&path, true).map(drop).map_err(Error::file("write", &path)))
 }
 
 impl Generation {
@@ -112,7 +111,7 @@ impl Generation {
     }
 
     fn write(self, path: &Path, run: RunId, syncs: bool) -> io::Result<()> {
-        let Some(file) = if_present(open(path, false))? else { return Ok(()) };
+        let Some(file) = open(path, false)? else { return Ok(()) };
         let alone = FILES.lock();
         let entries = load(path).unwrap_or_default();
         let Self { view, confirmed, is_original } = self.merge(Self::among(&entries, run));
@@ -139,16 +138,14 @@ impl Generation {
     }
 }
 
-fn open(path: &Path, creates: bool) -> io::Result<File> {
-    let no_link = OFlags::NOFOLLOW.bits() as i32;
-    File::options().write(true).create(creates).truncate(false).custom_flags(no_link).open(path)
+fn open(path: &Path, creates: bool) -> io::Result<Option<File>> {
+    trusted::open(path, File::options().write(true).create(creates).truncate(false).mode(0o644))
 }
 
 /// A file that has never been synced is empty, or all zeros.
 fn load(path: &Path) -> io::Result<Entries> {
-    let Some(mut file) = if_present(File::open(path))? else { return Ok(Entries::new()) };
-    let mut bytes = Vec::new();
-    file.read_to_end(&mut bytes)?;
+    let Some(file) = trusted::open(path, File::options().read(true))? else { return Ok(Entries::new()) };
+    let bytes = trusted::read(&file, SECTOR_BYTES)?;
     if bytes.iter().all(|&byte| byte == 0) {
         return Ok(Entries::new());
     }
@@ -186,5 +183,19 @@ impl Recorder {
         if now != self.sent && self.sender.try_send(now).is_ok() {
             self.sent = now;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn file_that_has_missed_a_note_no_longer_passes_for_an_original() {
+        // Not even root can open a folder for writing.
+        let unwritable = tempfile::tempdir().unwrap();
+        assert!(Generation::FIRST.note_in(unwritable.path(), RunId(1), true).is_err());
+        let about = unwritable.path().metadata().unwrap();
+        assert_ne!(about.mtime(), about.ctime());
     }
 }

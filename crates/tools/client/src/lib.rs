@@ -70,6 +70,7 @@ mod suspend;
 mod target;
 mod tenure;
 pub mod terminal;
+mod trusted;
 mod visit;
 mod waiting;
 mod watch;

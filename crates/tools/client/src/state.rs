@@ -20,12 +20,14 @@ use spanvm_symbols::Sources;
 use spanvm_units::ViewId;
 
 use crate::data_disk::Digest;
-use crate::{Error, Size};
+use crate::{Error, Size, trusted};
 
 /// The name of an empty file that marks a folder whose removal has yet to be finished.
 const REMOVED: &str = "removed";
 /// How the name begins of the folder to which an earlier run has been moved.
 const KEPT: &str = "kept-";
+/// A run's record holds its command line, which Linux keeps far shorter than this.
+const MOST_RUN_BYTES: usize = 64 << 20;
 
 /// The folder of one guest.
 #[derive(Clone, Debug)]
@@ -240,7 +242,10 @@ impl StateFolder {
     /// For a path that may be anything. Only a fault in reading it is an error.
     pub(crate) fn look_for_run(&self) -> Result<Option<Run>, Error> {
         let path = self.path.join("run.json");
-        let bytes = if_present(fs::read(&path)).map_err(Error::file("read", &path))?;
+        let read = |file: Option<File>| file.map(|file| trusted::read(&file, MOST_RUN_BYTES)).transpose();
+        let bytes = trusted::open(&path, File::options().read(true))
+            .and_then(read)
+            .map_err(Error::file("read", &path))?;
         Ok(bytes.and_then(|bytes| serde_json::from_slice(&bytes).ok()))
     }
 

@@ -38,6 +38,7 @@ mod room;
 mod shared;
 mod spared;
 mod stdin;
+mod stored;
 mod suspend;
 mod terminal;
 mod upgrade;
