@@ -68,6 +68,12 @@ pub enum Error {
         "the job has been told to end, but needs its shared files for that: its owner must run `spanvm attach`"
     )]
     AwaitsFiles,
+    #[error(
+        "the job has ended, and the guest has the only copy of {0} bytes of its output: its owner must run `spanvm attach`"
+    )]
+    HoldsOutput(u64),
+    #[error("{} is there already, and a detached job's output goes to that file: move it, or give another --state", .0.display())]
+    LogInTheWay(PathBuf),
     #[error("{0}; add nodes, raise --node-memory or --node-disk, or lower --memory")]
     DoesNotFit(DoesNotFit),
     #[error(transparent)]
@@ -199,7 +205,9 @@ pub enum Error {
     ReplicaOutOfReach(SocketAddr),
     #[error("the guest has ended, and its disk was not kept")]
     NoRemains,
-    #[error("{0} of the guest's files could not be read, since it had not synced them; the rest are saved")]
+    #[error(
+        "{0} of the guest's files are not whole on its disk, since they were shared or not synced; the rest are saved"
+    )]
     PartlySalvaged(usize),
     #[error(
         "the files are saved, but check them: the guest's disk has no journal and was not shut down, so even one that was synced may be missing \
@@ -271,6 +279,10 @@ pub enum Error {
         "the job has been given {taken} bytes of its standard input, and this one is not sure to go on from there: {advice}pass --new-stdin to make all of this one the rest, or with </dev/null to end the input"
     )]
     OtherStdin { taken: u64, advice: String },
+    #[error(
+        "the job's standard input ended just before its client did, so it may have been cut short, and nothing can be added to it: pass --new-stdin </dev/null if it was whole, or else `spanvm stop --force` and run the job again"
+    )]
+    StdinMayBeCut,
     #[error(transparent)]
     Forward(#[from] spanvm_forward::ForwardError),
 }

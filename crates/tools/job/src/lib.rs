@@ -11,6 +11,7 @@
 //! All that a job knows is in its folder, so the process that holds it may be killed at any moment, or its
 //! machine lose power, and another can [`Job::resume`].
 
+mod delivered;
 mod error;
 mod ext4;
 mod file_time;
@@ -43,7 +44,7 @@ pub use request::{Request, encode_command};
 pub use results::{Destination, RESULTS_PATH, Remark, Results};
 pub use salvage::salvage;
 pub use setup::Setup;
-pub use siphon::{SiphonError, Unreadable, read_input, siphon};
+pub use siphon::{SiphonError, Unreadable, read_input, siphon, wait_for_turn_at_terminal};
 pub use stream::Stream;
 
 /// The exit status for spanvm's own errors.

@@ -7,17 +7,17 @@
 //! Nor can a result mislead spanvm later: no link is made that leaves the folder, and [`Reserved`] names are kept.
 //!
 //! What was there before changes in one way only: a whole file or link is renamed over a file or link. Until then the new
-//! one is a *draft*, under a name that no result can have. A mode is given only to what has just been made. The guest
-//! closes a folder after its contents, and the folder is synced then.
+//! one is a *draft*, under a name that no result can have. A mode is given only to what has just been made, and has no
+//! right that the umask or the folder's default ACL would withhold. The guest closes a folder after its contents, and the folder is synced then.
 //!
 //! Anyone may remove or change a draft while no client is there, or from a machine that the lock does not reach. So a file is
 //! read once more when it is closed, and must have the guest's digest.
 
 use std::ffi::{OsStr, OsString};
-use std::fs::{File, Permissions, TryLockError};
+use std::fs::{File, TryLockError};
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{self, Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
@@ -25,8 +25,8 @@ use std::{fmt, io, thread};
 
 use parking_lot::Mutex;
 use rustix::fs::{
-    AtFlags, FileType, Mode, OFlags, futimens, mkdirat, openat, renameat, statat, symlinkat, unlinkat,
-    utimensat,
+    AtFlags, FileType, Mode, OFlags, fchmod, fstat, futimens, mkdirat, openat, renameat, statat, symlinkat,
+    unlinkat, utimensat,
 };
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
@@ -46,6 +46,8 @@ const DIVERTED: &str = ".from-guest";
 const OWN_PREFIX: &str = ".spanvm-";
 const DRAFT_GONE: &str = "what was written to it is gone, and `spanvm cp` fetches it again";
 
+/// A guest can make any number of links that are left out.
+const MOST_REMARKS: usize = 1000;
 /// A wait for the folder that is over sooner than this needs no explaining.
 const MOMENT: Duration = Duration::from_secs(3);
 
@@ -68,6 +70,8 @@ pub struct Results {
     origin: PathBuf,
     path: PathBuf,
     folder: File,
+    /// The rights that a new file can get there.
+    allowed: u32,
     reserved: Reserved,
     /// Whether the folder is an input or lies in one, whose files cannot be told from an earlier run's results.
     is_in_an_input: bool,
@@ -87,6 +91,7 @@ pub enum Remark {
     LinkDangles { link: PathBuf, target: PathBuf },
     SecretLeftOut { path: PathBuf },
     FolderBusy { path: PathBuf },
+    AndMore,
 }
 
 impl Destination {
@@ -107,11 +112,14 @@ impl Results {
             let folder = create_synced(path)?;
             // Asking is not enough: root is told yes even where nothing can be made, as in /proc.
             let probe = Entry { parent: folder, leaf: format!("{OWN_PREFIX}{}", std::process::id()).into() };
-            probe.make_file()?;
+            probe.begin_draft()?;
+            let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | CAREFULLY;
+            let allowed =
+                fstat(openat(&probe.parent, probe.draft(), flags, Mode::from_raw_mode(0o777))?)?.st_mode;
             probe.remove_draft()?;
-            open_folder(&probe.parent, ".".as_ref())
+            Ok((open_folder(&probe.parent, ".".as_ref())?, allowed))
         };
-        let folder = open().map_err(JobError::output(path))?;
+        let (folder, allowed) = open().map_err(JobError::output(path))?;
         let mut reserved = Reserved::default();
         // The user will look for the results by this path.
         reserved.add_links_to(destination.given.as_ref()).map_err(JobError::output(path))?;
@@ -124,6 +132,7 @@ impl Results {
             origin,
             path: path.to_owned(),
             folder,
+            allowed,
             reserved,
             is_in_an_input,
             exits,
@@ -164,11 +173,18 @@ impl Results {
         if !matches!(record.kind, Kind::Folder | Kind::File | Kind::Link | Kind::Data | Kind::Close) {
             return Err(JobError::Protocol("a record out of turn"));
         }
+        if record.kind != Kind::Data {
+            self.check_in_place()?;
+        }
         if record.kind == Kind::Close && record.name.is_empty() {
             return self.folder.sync_all().map_err(JobError::output(&self.path));
         }
         let (parents, leaf) = split(record.name)?;
         self.apply_at(&parents, leaf, record).map_err(self.error_at(record.name))
+    }
+
+    fn check_in_place(&self) -> Result<(), JobError> {
+        if self.is_in_place()? { Ok(()) } else { Err(JobError::OutMoved(self.path.clone())) }
     }
 
     /// Syncs the entry that `record` is about to add to, and the folders above it. All else has been closed.
@@ -186,11 +202,40 @@ impl Results {
         sync().map_err(self.error_at(record.name))
     }
 
-    /// Whether anything is in the place of the result with a name.
-    pub(crate) fn has(&self, name: &[u8]) -> Result<bool, JobError> {
+    /// The size of what is in the place of the result with a name, if anything is. A folder counts as empty.
+    pub(crate) fn size_of(&self, name: &[u8]) -> Result<Option<u64>, JobError> {
+        let present =
+            self.look_at(name, |it| Ok(statat(&it.parent, &it.leaf, AtFlags::SYMLINK_NOFOLLOW)?))?;
+        Ok(present.map(|it| if FileType::from_raw_mode(it.st_mode).is_dir() { 0 } else { it.st_size as u64 }))
+    }
+
+    /// Opens the file that the result with a name would replace, if there is one that can be read.
+    pub(crate) fn open_present(&self, name: &[u8]) -> Result<Option<File>, JobError> {
+        self.look_at(name, |entry| match entry.kind()? {
+            Some(FileType::RegularFile) => {
+                Ok(openat(&entry.parent, &entry.leaf, CAREFULLY, Mode::empty())?.into())
+            }
+            _ => Err(Errno::NOENT.into()),
+        })
+    }
+
+    fn look_at<T>(
+        &self,
+        name: &[u8],
+        look: impl FnOnce(Entry) -> io::Result<T>,
+    ) -> Result<Option<T>, JobError> {
         let (parents, leaf) = split(name)?;
-        let kind = self.walk(&parents).and_then(|(parent, _)| self.entry(parent, leaf)?.kind());
-        Ok(if_present(kind).map_err(self.error_at(name))?.flatten().is_some())
+        let found = self.walk(&parents).and_then(|(parent, _)| look(self.entry(parent, leaf)?));
+        if_present(found).map_err(self.error_at(name))
+    }
+
+    /// Whether its path still leads to the folder. One that the user has moved away is theirs, and takes no more results.
+    pub(crate) fn is_in_place(&self) -> Result<bool, JobError> {
+        let look = || {
+            let (held, named) = (self.folder.metadata()?, if_present(self.path.metadata())?);
+            Ok(named.is_some_and(|named| (named.dev(), named.ino()) == (held.dev(), held.ino())))
+        };
+        look().map_err(JobError::output(&self.path))
     }
 
     /// Adds a hole to a file that has been made and not closed, so that it has so many bytes.
@@ -205,11 +250,16 @@ impl Results {
 
     /// Closes a file or folder for which no guest has given a digest.
     pub(crate) fn close_salvaged(&self, name: &[u8], mode: u32, time: FileTime) -> Result<(), JobError> {
+        self.check_in_place()?;
         let (parents, leaf) = split(name)?;
         let close = || {
             let entry = self.entry(self.walk(&parents)?.0, leaf)?;
             let is_there = entry.is_folder()? || entry.open_draft(OFlags::RDONLY)?.is_some();
-            if is_there { entry.close(mode, None, Some(time)) } else { Err(io::Error::other(DRAFT_GONE)) }
+            if is_there {
+                entry.close(mode & self.allowed, None, Some(time))
+            } else {
+                Err(io::Error::other(DRAFT_GONE))
+            }
         };
         close().map_err(self.error_at(name))
     }
@@ -252,11 +302,14 @@ impl Results {
     }
 
     fn note_undelivered(&self, remark: Remark) {
-        self.undelivered.fetch_add(1, Ordering::Relaxed);
-        self.remarks.lock().push(remark);
+        match self.undelivered.fetch_add(1, Ordering::Relaxed) {
+            ..MOST_REMARKS => self.remarks.lock().push(remark),
+            MOST_REMARKS => self.remarks.lock().push(Remark::AndMore),
+            _ => {}
+        }
     }
 
-    fn error_at(&self, name: &[u8]) -> impl Fn(io::Error) -> JobError {
+    pub(crate) fn error_at(&self, name: &[u8]) -> impl Fn(io::Error) -> JobError {
         move |source| JobError::Output { path: self.path.join(name.escape_ascii().to_string()), source }
     }
 
@@ -277,7 +330,9 @@ impl Results {
             Kind::File => entry.make_file(),
             Kind::Link => self.make_link(&entry, &parent_path, parents.len(), record),
             Kind::Data => entry.write(record.number, record.data),
-            Kind::Close => entry.close(record.mode, Some(record.number), FileTime::decode(record.data)),
+            Kind::Close => {
+                entry.close(record.mode & self.allowed, Some(record.number), FileTime::decode(record.data))
+            }
             kind => unreachable!("{kind:?} is not about a result"),
         }
     }
@@ -319,9 +374,19 @@ impl Results {
     }
 }
 
+/// Its names may be a stranger's, so they are made safe for a terminal.
 impl fmt::Display for Remark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut words = String::new();
+        self.word(&mut words)?;
+        f.write_str(&printable(words.as_bytes()))
+    }
+}
+
+impl Remark {
+    fn word(&self, f: &mut impl fmt::Write) -> fmt::Result {
         match self {
+            Self::AndMore => write!(f, "more results are left out or renamed than can be named here"),
             Self::Diverted { name } => {
                 write!(
                     f,
@@ -403,10 +468,8 @@ struct Entry {
 impl Entry {
     /// A folder that is there already is used as it is.
     fn make_folder(&self, mode: u32) -> io::Result<()> {
-        let mode = usable(mode, 0o700);
-        match mkdirat(&self.parent, &self.leaf, Mode::from_raw_mode(mode.mode())) {
-            // The umask has had its say.
-            Ok(()) => open_folder(&self.parent, &self.leaf)?.set_permissions(mode),
+        match mkdirat(&self.parent, &self.leaf, usable(mode, 0o700)) {
+            Ok(()) => Ok(()),
             Err(Errno::EXIST) if self.is_folder()? => Ok(()),
             Err(Errno::EXIST) => {
                 Err(io::Error::other("the result is a folder, and a file or link is in its way"))
@@ -424,7 +487,12 @@ impl Entry {
         self.begin_draft()?;
         symlinkat(target, &self.parent, self.draft())?;
         if let Some(time) = time {
-            utimensat(&self.parent, self.draft(), &time.timestamps(), AtFlags::SYMLINK_NOFOLLOW)?;
+            unless_refused(utimensat(
+                &self.parent,
+                self.draft(),
+                &time.timestamps(),
+                AtFlags::SYMLINK_NOFOLLOW,
+            ))?;
         }
         self.adopt_draft()
     }
@@ -451,22 +519,28 @@ impl Entry {
                 digest.is_none() || file.metadata()?.is_dir() || Some(record::digest(file)?) == digest;
             if is_right { file.sync_all() } else { Err(io::Error::other(DRAFT_GONE)) }
         };
-        let set_time = |file: &File| time.map_or(Ok(()), |time| futimens(file, &time.timestamps()));
+        let set_time =
+            |file: &File| time.map_or(Ok(()), |time| unless_refused(futimens(file, &time.timestamps())));
         let Some(draft) = self.open_draft(OFlags::RDONLY)? else {
             let closed = self.open_closed()?;
-            // A folder that was there already may be another user's, and then only its owner can set its time.
             if closed.metadata()?.is_dir() {
-                set_time(&closed).or_else(|errno| if errno == Errno::PERM { Ok(()) } else { Err(errno) })?;
+                set_time(&closed)?;
             }
             return check(&closed);
         };
         set_time(&draft)?;
-        draft.set_permissions(usable(mode, 0o400))?;
+        unless_refused(fchmod(&draft, usable(mode & !self.closed_to()?, 0o400)))?;
         check(&draft)?;
         self.adopt_draft()?;
         // Another writer may have just begun the draft anew.
         let adopted = self.open(&self.leaf, OFlags::RDONLY)?;
         if adopted.metadata()?.ino() == draft.metadata()?.ino() { Ok(()) } else { check(&adopted) }
+    }
+
+    /// The rights of the group and of others, for each that has none at all to the file that is to be replaced.
+    fn closed_to(&self) -> io::Result<u32> {
+        let present = if_present(statat(&self.parent, &self.leaf, AtFlags::SYMLINK_NOFOLLOW))?;
+        Ok([0o070, 0o007].into_iter().filter(|class| present.is_some_and(|it| it.st_mode & class == 0)).sum())
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -532,6 +606,14 @@ impl Entry {
 }
 
 /// The guest is root and the user is not: set-id bits go, and the user keeps the `least` rights to the result.
-fn usable(mode: u32, least: u32) -> Permissions {
-    Permissions::from_mode(mode & 0o777 | least)
+fn usable(mode: u32, least: u32) -> Mode {
+    Mode::from_raw_mode(mode & 0o777 | least)
+}
+
+/// Only its owner can set a file's mode or time, and some file servers let nobody. The result is whole without them.
+fn unless_refused(change: Result<(), Errno>) -> Result<(), Errno> {
+    match change {
+        Err(Errno::PERM | Errno::OPNOTSUPP | Errno::NOSYS) => Ok(()),
+        change => change,
+    }
 }
