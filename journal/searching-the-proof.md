@@ -22,6 +22,7 @@ A rule could refuse both sides of that pair if it knew each folder's own view, w
 | Refuse a named folder that is behind a replica that was heard | Not built. After a loss of power one replica is often a change ahead, so `--from` with two folders would fail at random. The better copy is read instead. |
 
 **A wrong guess.** A stamp at the start of a view seemed to say nothing of earlier changes. The search then found a folder that was put back, and served as the second choice beside two freshly filled copies.
+It also found two backups that passed beside a lost replica with a later write, which is now refused. And a planted bug exposed a version of the search that excused everything.
 
 **Pairs that leave the same files.** A, B and C are the replicas, and there is no client.
 

@@ -52,7 +52,12 @@ impl Evidence {
         ranking.retain(|&at| at >= named || Some(all.copies[at].synced()) >= own_best);
         ranking.retain(|&at| lacks_nothing_confirmed(&all.copies[at], &candidates, all.furthest.synced));
         ranking.sort_by_key(|&at| at >= named);
-        let is_behind = || ranking.is_empty().then(|| "another replica has had a later write".into());
+        // A replica that the guest has left behind can be ahead of all the others only for a moment, unless they were put back.
+        let is_ahead = |it: &SealedCopy| it.synced().count > 0 && it.synced() > candidates[0].synced();
+        let is_behind = || {
+            (ranking.is_empty() || all.copies.iter().any(is_ahead))
+                .then(|| "another replica has had a later write".into())
+        };
         match self.doubt(all).or_else(is_behind) {
             Some(doubt) => {
                 let reasons = Vec::from_iter([doubt].into_iter().chain(all.lost_record.clone()));

@@ -182,7 +182,8 @@ pub(crate) fn stop_nodes(
     if !elsewhere.is_empty() {
         dismiss_all(state, &run, elsewhere, grounds).inspect_err(take_back)?;
     }
-    noted.map(|()| run)
+    let halted_view = state.run().map_or(run.halted_view, |now| now.halted_view);
+    noted.map(|()| Run { halted_view, ..run })
 }
 
 fn dismiss_all(

@@ -60,14 +60,14 @@ impl Recovery<'_> {
     }
 
     /// The disk must be given without any one member's folder, and from those of all replicas.
-    fn has_twin(&self, history: &[Moment], writes: u32) -> bool {
-        (1..=history.len()).any(|length| {
-            let Moment { view, writes: confirmed, .. } = &history[length - 1];
+    fn has_twin(&self, history: &[Moment], among: &[Moment], writes: u32) -> bool {
+        (1..=among.len()).any(|length| {
+            let Moment { view, writes: confirmed, .. } = &among[length - 1];
             let is_missing =
                 |node: NodeId| self.fates[node.0 as usize] == Fate::Missing && !self.names_backup;
             let must_be_given = view.members.iter().filter(|&&it| is_missing(it)).count() <= 1
                 || !view.replicas.iter().any(|it| is_missing(it.node));
-            must_be_given && writes >= *confirmed && self.folders(&history[..length]) == self.folders(history)
+            must_be_given && writes >= *confirmed && self.folders(&among[..length]) == self.folders(history)
         })
     }
 
@@ -90,8 +90,8 @@ impl Recovery<'_> {
         for writes in self.proven(history).into_iter().take(choices) {
             let is_whole = writes >= history[history.len() - 1].writes;
             let is_excused = || {
-                self.has_twin(history, writes)
-                    || self.has_twin(&self.without_later_writes(history, events), writes)
+                self.has_twin(history, history, writes)
+                    || self.has_twin(history, &self.without_later_writes(history, events), writes)
             };
             assert!(is_whole || is_excused(), "{LACKS_WRITES}: {events:?}, {self:?}");
         }
