@@ -4,7 +4,7 @@
 
 **Who found it.** It was found by reading, during the work on [the margin](../the-margin.md).
 
-**How it showed.** A guest with no room for new parity was suspended while `survives` was 1. It resumed with `survives` 0.
+**How it showed.** A guest with no room for new parity was suspended while `survives` was 1. One folder was then lost, and `resume` refused the snapshot.
 
 **Cause.** Neither the shares nor their manifests hold the spare parities of degraded stripes.
 
