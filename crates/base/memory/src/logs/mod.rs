@@ -25,7 +25,7 @@ use crate::SpillFile;
 const LEAST_BATCH_BYTES: usize = 256 << 10;
 /// How long a full backlog may take to move by a quarter. It is well within what a worker may take before its node counts as hung.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// For how long a disk that was stuck should get no new logs, which is time enough to plan them elsewhere.
+/// For how long a disk that is too slow should get no new logs, which is time enough to plan them elsewhere.
 const REST: Duration = Duration::from_secs(5);
 /// Small enough that simulated guests fill blocks, and have them compacted.
 const RAM_BLOCK_BYTES: usize = 128;
@@ -54,7 +54,8 @@ struct Backlog {
     logs: VecDeque<Weak<Shared>>,
     /// Whether nobody waits for the disk, until it has caught up.
     is_stuck: bool,
-    caught_up_at: Option<Instant>,
+    /// When the disk was last found too slow. It soon catches up once its logs are lost, and is no faster for that.
+    lagged_at: Option<Instant>,
 }
 
 /// One log.
@@ -97,10 +98,10 @@ impl LogFile {
         self.lost_logs.load(SeqCst) > 0
     }
 
-    /// Whether the disk is stuck, or has only just caught up.
+    /// Whether the disk is stuck, or has just been too slow.
     pub fn is_unfit(&self) -> bool {
         let backlog = self.backlog.lock();
-        backlog.is_stuck || backlog.caught_up_at.is_some_and(|at| at.elapsed() < REST)
+        backlog.is_stuck || backlog.lagged_at.is_some_and(|at| at.elapsed() < REST)
     }
 
     /// Reads back the next logs, of about so many bytes. One that fails is lost, if it may be. This may hang with the disk.
@@ -166,16 +167,15 @@ impl LogFile {
             if backlog.logs.len() * block_bytes > self.most_backlog_bytes {
                 full_for += began.elapsed();
             }
-            if full_for > PATIENCE {
+            if full_for > PATIENCE && !backlog.is_stuck {
+                backlog.lagged_at = Some(Instant::now());
                 self.stop_waiting(&mut backlog);
             }
             moved_bytes += block_bytes;
             if moved_bytes >= self.most_backlog_bytes / 4 || backlog.logs.is_empty() {
                 (moved_bytes, full_for) = (0, Duration::ZERO);
             }
-            if backlog.logs.is_empty() && std::mem::take(&mut backlog.is_stuck) {
-                backlog.caught_up_at = Some(Instant::now());
-            }
+            backlog.is_stuck &= !backlog.logs.is_empty();
             self.has_shrunk.notify_all();
         }
     }
