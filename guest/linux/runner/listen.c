@@ -4,9 +4,12 @@
 // cluster's key, and neither a forwarded port nor a process of the guest has one.
 
 #include <arpa/inet.h>
+#include <fcntl.h>
 #include <netinet/tcp.h>
 #include <pthread.h>
+#include <sched.h>
 #include <stdlib.h>
+#include <sys/file.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -19,14 +22,21 @@ enum { VISIT_PORT = 1, VISITORS = 0x0a800000, VISITOR_BITS = 23, RETRY_US = 1000
 static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
 static enum stage stage = NO_JOB;  // guarded by lock
 
+// While the inputs arrive, the runner's own program is locked. A visit waits for them by waiting for that lock.
 void enter_stage(enum stage next) {
+    static int program = -1;
+    if (next == STAGING)
+        program = open("/proc/self/exe", O_RDONLY | O_CLOEXEC);
     pthread_mutex_lock(&lock);
     stage = next;
+    if (flock(program, next == STAGING ? LOCK_EX : LOCK_UN) != 0)
+        fail("lock", "the runner");
     pthread_mutex_unlock(&lock);
 }
 
 // Takes the record's data.
 void set_variable(struct record *record) {
+    note_users_variable(record->data);
     pthread_mutex_lock(&lock);
     int outcome = putenv(record->data);
     pthread_mutex_unlock(&lock);
@@ -62,6 +72,8 @@ void *listen_for_visits(void *unused) {
     int listener = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
     if (bind(listener, &address, sizeof address) != 0 || listen(listener, SOMAXCONN) != 0)
         return unused;
+    // A visit inherits this, and so does not wait its turn behind the job's threads at each of its many steps. Its command does.
+    sched_setscheduler(0, SCHED_RR, &(struct sched_param){1});
     for (;;) {
         int socket = accept4(listener, &address, &(socklen_t){sizeof address}, SOCK_CLOEXEC);
         if (socket < 0) {
