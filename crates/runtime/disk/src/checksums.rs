@@ -58,8 +58,6 @@ impl Digest {
 pub(crate) struct Checksums {
     file: PacedFile,
     header: Header,
-    /// Whether the file is known to have had one. If it then has none, it has been emptied, and its holes would pass for zeros.
-    had_header: bool,
     /// Where the intent is.
     end_of_table: u64,
 }
@@ -83,13 +81,12 @@ impl Checksums {
     pub fn open(path: PathBuf, disk_bytes: u64, access: Access, pulse: Pulse) -> io::Result<Self> {
         let end_of_table = end_in_table(disk_bytes);
         let file = PacedFile::open(path, end_of_table, access, pulse)?;
-        let mut sums = Self { file, header: Header::default(), had_header: false, end_of_table };
+        let mut sums = Self { file, header: Header::default(), end_of_table };
         if access == Access::Create {
             sums.write_header()?;
         } else {
             let mut sector = [0; HEADER_BYTES];
             sums.file.read(0, &mut sector)?;
-            sums.had_header = sector != [0; HEADER_BYTES];
             sums.header = Header::decode(&sector).unwrap_or_default();
         }
         Ok(sums)
@@ -175,14 +172,7 @@ impl Checksums {
     }
 
     fn write_header(&mut self) -> io::Result<()> {
-        if self.had_header {
-            let mut sector = [0; HEADER_BYTES];
-            self.file.read(0, &mut sector)?;
-            if sector == [0; HEADER_BYTES] {
-                return Err(io::Error::other(format!("{} has been emptied", self.file.path().display())));
-            }
-        }
-        self.file.write(0, &self.header.encode()).map(|()| self.had_header = true)
+        self.file.write(0, &self.header.encode())
     }
 }
 

@@ -112,8 +112,7 @@ impl Folder {
         Ok(())
     }
 
-    /// Only the guest's changes spend it. A block that is mended is as the snapshot had it.
-    fn spend_share(&mut self) -> io::Result<()> {
+    fn copy_to_change(&mut self) -> io::Result<&mut OpenCopy> {
         if self
             .share_view
             .zip(self.record.as_ref())
@@ -123,7 +122,7 @@ impl Folder {
             spend_share_with_copy(&self.path, run)?;
             self.share_view = None;
         }
-        Ok(())
+        Ok(self.copy())
     }
 
     fn copy(&mut self) -> &mut OpenCopy {
@@ -266,9 +265,6 @@ impl Storage for Folder {
     }
 
     fn announce(&mut self, edits: &[Edit]) -> io::Result<()> {
-        if !edits.is_empty() {
-            self.spend_share()?;
-        }
         for (disk, image) in self.copy().images.iter_mut().enumerate() {
             let mut edits = edits.iter().filter(|edit| edit.span().disk == disk).peekable();
             if edits.peek().is_some() {
@@ -279,11 +275,11 @@ impl Storage for Folder {
     }
 
     fn write(&mut self, disk: usize, offset: u64, data: &[u8]) -> io::Result<()> {
-        self.copy().images[disk].write(offset, data)
+        self.copy_to_change()?.images[disk].write(offset, data)
     }
 
     fn zero(&mut self, disk: usize, offset: u64, bytes: u64) -> io::Result<()> {
-        self.copy().images[disk].zero(offset, bytes)
+        self.copy_to_change()?.images[disk].zero(offset, bytes)
     }
 
     /// The stamp goes with the last disk, which is the one that a job writes, and so costs no sync of its own.

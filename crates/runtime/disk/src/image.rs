@@ -47,10 +47,6 @@ pub(crate) struct Image {
 impl Image {
     pub fn open(copy: &Path, disk: usize, bytes: u64, access: Access, pulse: &Pulse) -> io::Result<Self> {
         let data = PacedFile::open(layout::image_path(copy, disk), bytes, access, pulse.clone())?;
-        // The size comes from a seal, which has no checksum.
-        if data.path().metadata()?.len() > bytes {
-            return Err(io::Error::other(format!("{} is longer than its seal says", data.path().display())));
-        }
         let sums = Checksums::open(layout::sums_path(copy, disk), bytes, access, pulse.clone())?;
         Ok(Self { disk, bytes, data, sums })
     }

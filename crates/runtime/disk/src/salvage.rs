@@ -4,11 +4,9 @@
 //! may give a block, since each has every write that was confirmed.
 
 use std::collections::BTreeSet;
-use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 
-use crate::checksums::read_stamp;
 use crate::image::Image;
 use crate::paced_file::Access;
 use crate::pulse::Pulse;
@@ -41,8 +39,6 @@ impl Source for PathBuf {
     fn read(&self, seal: &Seal, serial: &str, range: Range<u64>, sink: Sink) -> Result<(), Error> {
         let disk = seal.catalog.position(serial).ok_or_else(|| Error::NoCopy(serial.to_owned()))?;
         let (copy, bytes) = (layout::copy_path(self, seal), seal.catalog.disks[disk].bytes);
-        let stamp = || read_stamp(&layout::sums_path(&copy, seal.catalog.disks.len() - 1));
-        let first_stamp = stamp();
         let image = Image::open(&copy, disk, bytes, Access::Read, &Pulse::new()).map_err(Error::Copy)?;
         let intent = image.intent();
         let mut from = range.start - range.start % BLOCK_BYTES;
@@ -54,11 +50,6 @@ impl Source for PathBuf {
             }
             pieces.into_iter().try_for_each(&mut *sink)?;
             from = end;
-        }
-        if stamp() != first_stamp {
-            return Err(Error::Copy(io::Error::other(
-                "it changed while it was read, so its guest still runs",
-            )));
         }
         Ok(())
     }
