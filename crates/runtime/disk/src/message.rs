@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use spanvm_units::{Replica, ViewId};
 
 use crate::layout::lacks_room;
-use crate::{Catalog, CopySize, Edit, Error, Extent, RunId, Span, Stamp};
+use crate::{Catalog, CopySize, Damage, Edit, Error, Extent, RunId, Span, Stamp};
 
 /// One message between two nodes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,11 +43,13 @@ pub(crate) struct Failure {
     pub why: String,
     /// Whether the disk or the quota is full, so that the order may succeed once room is made.
     pub lacks_room: bool,
+    /// The damaged blocks that were in its way, so that it may succeed once they are mended.
+    pub damage: Option<Span>,
 }
 
 impl From<io::Error> for Failure {
     fn from(error: io::Error) -> Self {
-        Self { why: error.to_string(), lacks_room: lacks_room(&error) }
+        Self { why: error.to_string(), lacks_room: lacks_room(&error), damage: Damage::span_of(&error) }
     }
 }
 

@@ -7,7 +7,7 @@
 //!
 //! A change is done when every copy has it that is sealed or has been sent its seal, and the log knows at least two to be
 //! sealed. A copy that is being filled may lag, within a bound. A change is an I/O error when
-//! no sealed copy has it, but never while one of them only lacks room. Otherwise it waits, since any copy could be the one that
+//! no sealed copy has it, but never while one of them only lacks room or is being mended. Otherwise it waits, since any copy could be the one that
 //! survives, and what has failed is tried again at each tick.
 //!
 //! The primary never goes on without a replica by itself: it tells the log, which gives the replica up.
@@ -36,6 +36,8 @@ const FULL_CHANGE_BYTES: usize = 8 << 20;
 const PATIENCE_TICKS: u32 = 3;
 /// For how many ticks a change waits when every disk that could take its second copy is failing.
 const HOPELESS_TICKS: u32 = 60;
+/// How often a change that no copy has is made again, while the damage in its way stays the same.
+const MENDING_TRIES: u32 = 6;
 
 #[derive(Default)]
 pub(crate) struct Primary {
@@ -55,6 +57,9 @@ pub(crate) struct Primary {
     /// For how many ticks, since a change last succeeded, one has been failing, and one has had no hope of two copies.
     failing_ticks: u32,
     hopeless_ticks: u32,
+    /// The damage that has been in the oldest change's way, and how often it has been made again since any of that was new.
+    damage_met: Vec<(NodeId, Span)>,
+    mending_tries: u32,
     /// Why the guest was given an error, unless a change has succeeded since.
     guest_error: Option<String>,
     /// The last flaw in a copy that nothing could be done about.
@@ -183,9 +188,10 @@ impl Primary {
     /// Tries again whatever has failed, since room may have been made, and tells of what has failed for too long.
     pub fn handle_tick(&mut self, own: &mut Keeper<impl Storage>, out: &mut impl Outside) {
         let failures = self.changes.front().map(|change| change.failures.clone()).unwrap_or_default();
-        self.failing_ticks += u32::from(!failures.is_empty());
+        let awaits_mend = self.changes.front().is_some_and(Change::awaits_mend);
+        self.failing_ticks += u32::from(!failures.is_empty() && !awaits_mend);
         self.hopeless_ticks += u32::from(self.why_hopeless(&own.view).is_some());
-        if self.failing_ticks >= PATIENCE_TICKS {
+        if self.failing_ticks >= PATIENCE_TICKS && !awaits_mend {
             failures.iter().for_each(|(node, failure)| self.handle_bad_disk(*node, &failure.why));
         }
         if let Err(error) = own.check_intact() {
@@ -194,9 +200,22 @@ impl Primary {
         self.watch_others(&own.view);
         self.report_changes(own, out);
         if !failures.is_empty() && self.changes.iter().all(|change| change.unanswered == 0) {
+            self.count_mending_try();
             self.repeat_changes(own, out);
         }
         self.retry_reads(own, out);
+    }
+
+    /// A copy fails a change at the first damage, so damage that is new shows that mending gets somewhere.
+    fn count_mending_try(&mut self) {
+        let Some(change) = self.changes.front().filter(|change| change.awaits_mend()) else { return };
+        for damage in change.failures.iter().filter_map(|(node, failure)| Some((*node, failure.damage?))) {
+            if !self.damage_met.contains(&damage) {
+                self.damage_met.push(damage);
+                self.mending_tries = 0;
+            }
+        }
+        self.mending_tries += 1;
     }
 
     /// Finds the fills that get nowhere, and the replicas that may have hung unnoticed before this view: new ones, and after
@@ -414,6 +433,7 @@ impl Primary {
             let result = match change.failures.first() {
                 None if has_copies => Ok(Vec::new()),
                 _ if change.lacks_room() => return,
+                _ if change.awaits_mend() && self.mending_tries < MENDING_TRIES => return,
                 Some((_, failure)) if change.kept == 0 => Err(failure.why.clone()),
                 _ => match self.why_hopeless(&own.view).filter(|_| self.hopeless_ticks >= HOPELESS_TICKS) {
                     Some(why) => Err(why),
@@ -432,6 +452,7 @@ impl Primary {
                 .iter()
                 .for_each(|&id| out.done(own.view.id, id, result.clone().map_err(|_| DiskError)));
             self.changes.pop_front();
+            (self.damage_met, self.mending_tries) = Default::default();
         }
     }
 
@@ -446,6 +467,11 @@ impl Primary {
 }
 
 impl Change {
+    /// Whether no copy has it, but one may take it once it is mended.
+    fn awaits_mend(&self) -> bool {
+        self.kept == 0 && !self.lacks_room() && self.failures.iter().any(|(_, it)| it.damage.is_some())
+    }
+
     fn lacks_room(&self) -> bool {
         self.failures.iter().any(|(_, failure)| failure.lacks_room)
     }
