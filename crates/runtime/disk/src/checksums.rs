@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Stamp;
 use crate::intent::Intent;
+use crate::layout::at;
 use crate::paced_file::{Access, PacedFile};
 use crate::pulse::Pulse;
 use crate::sparse::BLOCK_BYTES;
@@ -58,6 +59,8 @@ impl Digest {
 pub(crate) struct Checksums {
     file: PacedFile,
     header: Header,
+    /// The stamp that the file is known to have, if this is its writer.
+    written: Option<Stamp>,
     /// Where the intent is.
     end_of_table: u64,
 }
@@ -81,15 +84,27 @@ impl Checksums {
     pub fn open(path: PathBuf, disk_bytes: u64, access: Access, pulse: Pulse) -> io::Result<Self> {
         let end_of_table = end_in_table(disk_bytes);
         let file = PacedFile::open(path, end_of_table, access, pulse)?;
-        let mut sums = Self { file, header: Header::default(), end_of_table };
+        let mut sums = Self { file, header: Header::default(), written: None, end_of_table };
         if access == Access::Create {
             sums.write_header()?;
         } else {
             let mut sector = [0; HEADER_BYTES];
             sums.file.read(0, &mut sector)?;
             sums.header = Header::decode(&sector).unwrap_or_default();
+            sums.written = Header::decode(&sector).filter(|_| access == Access::Write).map(|it| it.stamp);
         }
         Ok(sums)
+    }
+
+    /// Refuses a file that has been wiped, or overwritten by a backup, under its writer. Its table may match an image that was too.
+    pub fn check_header(&self) -> io::Result<()> {
+        let Some(written) = self.written else { return Ok(()) };
+        let mut sector = [0; HEADER_BYTES];
+        self.file.read(0, &mut sector)?;
+        if sector == [0; HEADER_BYTES] || Header::decode(&sector).is_some_and(|it| it.stamp != written) {
+            return Err(at(self.file.path())(io::Error::other("it was overwritten while in use")));
+        }
+        Ok(())
     }
 
     pub fn file(&mut self) -> &mut PacedFile {
@@ -103,7 +118,8 @@ impl Checksums {
     pub fn read(&self, range: &Range<u64>) -> io::Result<Vec<Sum>> {
         let start = end_in_table(range.start);
         let mut sums = vec![Sum::default(); ((end_in_table(range.end) - start) / SUM_BYTES) as usize];
-        self.file.read(start, sums.as_flattened_mut()).map(|()| sums)
+        self.file.read(start, sums.as_flattened_mut())?;
+        self.check_header().map(|()| sums)
     }
 
     pub fn write(&mut self, offset: u64, sums: &[Sum]) -> io::Result<()> {
@@ -127,7 +143,7 @@ impl Checksums {
                 return Ok(Some(start + index as u64 * BLOCK_BYTES));
             }
         }
-        Ok(None)
+        self.check_header().map(|()| None)
     }
 
     /// Must succeed before the change is begun, and only after the last one has been synced.
@@ -135,6 +151,7 @@ impl Checksums {
         let body = postcard::to_stdvec(intent).expect("an intent is plain data");
         let crc = crc32fast::hash(&body);
         let prefix = [body.len() as u32, crc].map(u32::to_le_bytes);
+        self.file.grow_beyond(self.end_of_table + (INTENT_PREFIX_BYTES + body.len()) as u64)?;
         self.file.write(self.end_of_table, &[prefix.as_flattened(), &body].concat())?;
         self.header.under_way = Some(crc);
         self.write_header()?;
@@ -172,7 +189,10 @@ impl Checksums {
     }
 
     fn write_header(&mut self) -> io::Result<()> {
-        self.file.write(0, &self.header.encode())
+        self.check_header()?;
+        self.file.write(0, &self.header.encode())?;
+        self.written = Some(self.header.stamp);
+        Ok(())
     }
 }
 

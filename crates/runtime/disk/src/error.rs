@@ -21,6 +21,9 @@ pub enum Error {
     /// A copy's files could not be read. The reason names the file.
     #[error("cannot read a copy of the disk: {0}")]
     Copy(io::Error),
+    /// A copy took changes while it was read, so what was read is of no one moment.
+    #[error("the guest wrote to its disks while they were being copied; stop or suspend it, and try again")]
+    StillWritten,
     /// A node did not hand over its copy.
     #[error("{0}")]
     Remote(String),

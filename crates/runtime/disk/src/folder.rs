@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use rustix::fs::{AtFlags, statat};
+use rustix::fs::{AtFlags, Mode, OFlags, openat, statat};
 use spanvm_units::{NodeId, ViewId};
 
 use crate::image::Image;
@@ -199,14 +199,17 @@ impl Storage for Folder {
         let path = layout::seal_path(&copy.path);
         copy.images.iter_mut().flat_map(Image::files).for_each(PacedFile::keep_writes);
         // The images' names must be durable before the seal's can be.
-        layout::sync_parent(&path).and_then(|()| layout::store(&path, &copy.seal)).map_err(at(&path))
+        layout::sync_parent(&path).and_then(|()| copy.seal.store(&path)).map_err(at(&path))
     }
 
     fn restore_copy(&mut self) -> io::Result<()> {
         let Some(OpenCopy { seal, path, images, folder }) = &mut self.copy else { return Ok(()) };
+        images.iter().try_for_each(Image::check_files)?;
+        let name =
+            |path: &Path| path.strip_prefix(&self.path).expect("a copy is in its node's folder").to_owned();
         let find = |path: &Path| {
-            let name = path.strip_prefix(&self.path).expect("a copy is in its node's folder");
-            layout::if_present(statat(&*folder, name, AtFlags::empty()).map_err(Into::into)).map_err(at(path))
+            layout::if_present(statat(&*folder, name(path), AtFlags::empty()).map_err(Into::into))
+                .map_err(at(path))
         };
         for file in images.iter_mut().flat_map(Image::files) {
             if !find(file.path())?.map_or(Ok(false), |found| file.is(&found))? {
@@ -217,7 +220,11 @@ impl Storage for Folder {
                 tracing::warn!("{} was removed while in use, and has been put back", file.path().display());
             }
         }
-        let (run, has_seal) = (seal.catalog.run, find(&layout::seal_path(path))?.is_some());
+        let (run, seal_path) = (seal.catalog.run, layout::seal_path(path));
+        // A lack of descriptors says nothing about the seal.
+        let is_damaged = openat(&*folder, name(&seal_path), OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())
+            .is_ok_and(|file| !Seal::read(File::from(file)).is_ok_and(|found| found == *seal));
+        let has_seal = !is_damaged && find(&seal_path)?.is_some();
         if find(&layout::record_path(&self.path, run, self.me))?.is_none()
             && let Some(record) = self.record.clone()
         {
@@ -261,7 +268,10 @@ impl Storage for Folder {
     }
 
     fn read(&mut self, disk: usize, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.copy().images[disk].read(offset, buffer)
+        let images = &self.copy().images;
+        let outcome = images[disk].read(offset, buffer);
+        // Only the last disk has the stamp, by which a backup is known.
+        images[disk + 1..].last().map_or(Ok(()), Image::check_files).and(outcome)
     }
 
     fn announce(&mut self, edits: &[Edit]) -> io::Result<()> {
@@ -276,6 +286,10 @@ impl Storage for Folder {
 
     fn write(&mut self, disk: usize, offset: u64, data: &[u8]) -> io::Result<()> {
         self.copy_to_change()?.images[disk].write(offset, data)
+    }
+
+    fn mend(&mut self, disk: usize, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.copy().images[disk].write(offset, data)
     }
 
     fn zero(&mut self, disk: usize, offset: u64, bytes: u64) -> io::Result<()> {

@@ -46,13 +46,19 @@ pub(crate) struct Image {
 
 impl Image {
     pub fn open(copy: &Path, disk: usize, bytes: u64, access: Access, pulse: &Pulse) -> io::Result<Self> {
-        let data = PacedFile::open(layout::image_path(copy, disk), bytes, access, pulse.clone())?;
+        let data =
+            PacedFile::open(layout::image_path(copy, disk), bytes, access, pulse.clone())?.exactly(bytes)?;
         let sums = Checksums::open(layout::sums_path(copy, disk), bytes, access, pulse.clone())?;
         Ok(Self { disk, bytes, data, sums })
     }
 
     pub fn files(&mut self) -> [&mut PacedFile; 2] {
         [&mut self.data, self.sums.file()]
+    }
+
+    /// Refuses files that have been cut short or overwritten from outside.
+    pub fn check_files(&self) -> io::Result<()> {
+        self.data.check_length().and_then(|()| self.sums.check_header())
     }
 
     /// Fails with [`Damage`] for the first run of blocks that do not match their checksums.
@@ -137,19 +143,27 @@ impl Image {
     }
 
     /// The pieces of the first chunk that has data, from a block on, and where that chunk ends.
-    pub fn next_pieces(&self, from: u64, intent: &Intent) -> io::Result<Option<(Vec<Piece>, u64)>> {
-        let Some(start) = self.next_data(from)?.filter(|&start| start < self.bytes) else { return Ok(None) };
+    ///
+    /// A block counts as damaged if it or its checksum cannot be read.
+    pub fn next_pieces(&self, from: u64, intent: &Intent) -> Option<(Vec<Piece>, u64)> {
+        let start = self.next_data(from).unwrap_or(Some(from)).filter(|&start| start < self.bytes)?;
         let mut chunk = vec![0; CHUNK_BYTES.min(self.bytes - start) as usize];
-        let matches = self.read_and_compare(start, &mut chunk)?;
+        let matches = match self.read_and_compare(start, &mut chunk) {
+            Ok(matches) => Vec::from_iter(matches.into_iter().map(Some)),
+            Err(_) => {
+                let blocks = (start..).step_by(BLOCK).zip(chunk.chunks_mut(BLOCK));
+                blocks.map(|(offset, block)| self.read_and_compare(offset, block).ok()?.pop()).collect()
+            }
+        };
         let mut pieces = Vec::new();
         for ((offset, block), matches) in (start..).step_by(BLOCK).zip(chunk.chunks_mut(BLOCK)).zip(matches) {
-            if !matches && !intent.settle(offset, block, self.sums.digest()) {
+            if !matches.is_some_and(|matches| matches || intent.settle(offset, block, self.sums.digest())) {
                 pieces.push(Piece::Damaged(Extent { offset, data: block.to_vec() }));
                 block.fill(0);
             }
         }
         pieces.extend(non_zero_extents(start, &chunk).into_iter().map(Piece::Sound));
-        Ok(Some((pieces, start + chunk.len() as u64)))
+        Some((pieces, start + chunk.len() as u64))
     }
 
     fn blocks_around(&self, offset: u64, bytes: usize) -> Range<u64> {

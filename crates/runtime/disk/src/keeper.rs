@@ -33,6 +33,8 @@ pub(crate) struct Keeper<S> {
     sync_failure: Option<String>,
     /// Whether the last sync lacked room.
     owes_sync: bool,
+    /// Whether an edit has been ordered in this life. Even if it failed here, another copy's blocks may bring it.
+    is_edited: bool,
     /// The latest that the primaries have sent.
     stamp: Stamp,
     /// The last damage that was found, until someone takes it to be mended.
@@ -54,6 +56,7 @@ impl<S: Storage> Keeper<S> {
             view_recorded,
             sync_failure,
             owes_sync: false,
+            is_edited: false,
             stamp,
             damage,
             scrubbed,
@@ -109,6 +112,7 @@ impl<S: Storage> Keeper<S> {
     }
 
     pub fn carry_out(&mut self, order: &Order) -> Outcome {
+        self.is_edited |= matches!(order, Order::Change { edits, .. } if !edits.is_empty());
         self.try_order(order).map_err(|error| {
             self.note_damage(&error);
             self.abandon_fill();
@@ -202,9 +206,10 @@ impl<S: Storage> Keeper<S> {
 
     /// Mended blocks are synced at once, since a sealed copy keeps them in memory until then.
     fn write(&mut self, disk: usize, extents: &[Extent]) -> io::Result<()> {
+        let write = if self.sealed && !self.is_edited { S::mend } else { S::write };
         for Extent { offset, data } in extents {
             self.catalog()?.check_range(disk, *offset, data.len() as u64)?;
-            self.storage.write(disk, *offset, data)?;
+            write(&mut self.storage, disk, *offset, data)?;
         }
         if self.sealed && !self.owes_sync { self.sync(self.stamp) } else { Ok(()) }
     }

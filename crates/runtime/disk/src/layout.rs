@@ -66,7 +66,7 @@ pub(crate) fn sealed_copies(folder: &Path) -> Result<Vec<(PathBuf, Seal)>, Error
 /// A copy's seal, if it has one. It must agree with the copy's path.
 pub(crate) fn load_seal(folder: &Path, copy: &Path) -> Result<Option<Seal>, Error> {
     let path = seal_path(copy);
-    match load::<Seal>(&path)? {
+    match if_present(File::open(&path).and_then(Seal::read)).map_err(Error::on("read", &path))? {
         Some(seal) if copy_path(folder, &seal) != copy => {
             Err(Error::on("use", &path)(io::Error::other("it is another copy's")))
         }

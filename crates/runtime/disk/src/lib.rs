@@ -36,6 +36,7 @@ mod recovery;
 mod replication;
 mod rescue;
 mod salvage;
+mod seal;
 mod share;
 mod sparse;
 mod stamp;

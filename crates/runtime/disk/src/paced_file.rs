@@ -6,6 +6,8 @@
 //!
 //! Linux may drop the pages of a failed sync, and reports that only once. So every later sync fails too, with one exception. A file that
 //! [keeps its writes](PacedFile::keep_writes) and has only lacked room makes all of them again before the next sync.
+//!
+//! A file that has been cut short from outside is neither read nor written. A write would make it long again, with zeros for what it lost.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -27,12 +29,15 @@ const PIECE_BYTES: u64 = 256 << 10;
 /// Pieces go to the disk in batches, which double up to this size while each takes less than `BRISK`.
 const MAX_BATCH_PIECES: usize = 128;
 const BRISK: Duration = Duration::from_millis(250);
+const GROWTH_BYTES: u64 = 64 << 10;
 
 /// Every error names the file.
 #[derive(Debug)]
 pub(crate) struct PacedFile {
     path: PathBuf,
     file: File,
+    /// How long it must be, at least.
+    bytes: u64,
     pulse: Pulse,
     is_synced: bool,
     /// The pieces that have been written since the last sync.
@@ -78,15 +83,15 @@ impl PacedFile {
                 .mode(0o600)
                 .open(&path)?;
             match file.metadata()?.len() {
-                _ if is_new => file.set_len(bytes).map(|()| file),
-                found if found >= bytes => Ok(file),
-                found => Err(io::Error::other(format!("it has {found} bytes and should have {bytes}"))),
+                _ if is_new => file.set_len(bytes).map(|()| (file, bytes)),
+                found if found >= bytes => Ok((file, found)),
+                found => Err(wrong_length(found, bytes)),
             }
         };
-        let file = open().map_err(at(&path))?;
+        let (file, bytes) = open().map_err(at(&path))?;
         let (written, sync_failure, must_rewrite) = Default::default();
         let kept = (access == Access::Write).then(Vec::new);
-        Ok(Self { path, file, pulse, is_synced: !is_new, written, sync_failure, kept, must_rewrite })
+        Ok(Self { path, file, bytes, pulse, is_synced: !is_new, written, sync_failure, kept, must_rewrite })
     }
 
     /// From now on, each write stays in memory until it is synced, as in a file that is opened with [`Access::Write`].
@@ -99,8 +104,30 @@ impl PacedFile {
         &self.path
     }
 
+    /// Refuses a file that was longer than this when it was opened.
+    pub fn exactly(self, bytes: u64) -> io::Result<Self> {
+        if self.bytes == bytes { Ok(self) } else { Err(at(&self.path)(wrong_length(self.bytes, bytes))) }
+    }
+
+    /// Makes it longer than a write that ends at `end`, which so cannot hide a cut that comes just before it.
+    pub fn grow_beyond(&mut self, end: u64) -> io::Result<()> {
+        if self.bytes <= end {
+            let bytes = (end + 1).next_multiple_of(GROWTH_BYTES);
+            self.check_length()?;
+            self.file.set_len(bytes).map_err(at(&self.path))?;
+            self.bytes = bytes;
+        }
+        Ok(())
+    }
+
+    pub fn check_length(&self) -> io::Result<()> {
+        let found = self.file.metadata().map_err(at(&self.path))?.len();
+        if found < self.bytes { Err(at(&self.path)(wrong_length(found, self.bytes))) } else { Ok(()) }
+    }
+
     pub fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.file.read_exact_at(buffer, offset).map_err(at(&self.path))?;
+        let outcome = self.file.read_exact_at(buffer, offset).map_err(at(&self.path));
+        self.check_length().and(outcome)?;
         if self.must_rewrite {
             self.kept.iter().flatten().for_each(|write| write.show_in(offset, buffer));
         }
@@ -155,6 +182,7 @@ impl PacedFile {
 
     /// Even after an error, `count` says how many bytes the file has taken.
     fn put(&mut self, offset: u64, data: &[u8], count: &mut usize) -> io::Result<()> {
+        self.check_length()?;
         self.is_synced = false;
         self.written.extend(offset / PIECE_BYTES..(offset + data.len() as u64).div_ceil(PIECE_BYTES));
         while *count < data.len() {
@@ -171,6 +199,7 @@ impl PacedFile {
     fn punch(&self, range: &Range<u64>) -> Result<(), Errno> {
         let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         rustix::fs::fallocate(&self.file, punch, range.start, range.end - range.start)
+            .inspect(|()| self.pulse.beat())
     }
 
     pub fn sync(&mut self) -> io::Result<()> {
@@ -203,7 +232,8 @@ impl PacedFile {
     }
 
     pub fn next_data(&self, from: u64) -> io::Result<Option<u64>> {
-        sparse::next_data(&self.file, from).map_err(at(&self.path))
+        let found = sparse::next_data(&self.file, from).map_err(at(&self.path));
+        self.check_length().and(found)
     }
 
     pub fn used_bytes(&self) -> io::Result<u64> {
@@ -273,6 +303,10 @@ impl PacedFile {
     }
 }
 
+fn wrong_length(found: u64, bytes: u64) -> io::Error {
+    io::Error::other(format!("it has {found} bytes and should have {bytes}"))
+}
+
 impl KeptWrite {
     /// Copies its part of the bytes that begin at `offset`.
     fn show_in(&self, offset: u64, buffer: &mut [u8]) {
@@ -302,5 +336,14 @@ mod tests {
         let before = pulse.beats();
         file.sync().unwrap();
         assert!(pulse.beats() - before >= 100);
+    }
+
+    #[test]
+    fn every_hole_shows_progress() {
+        let (folder, pulse) = (tempfile::tempdir().unwrap(), Pulse::new());
+        let mut file =
+            PacedFile::open(folder.path().join("file"), 1 << 30, Access::Create, pulse.clone()).unwrap();
+        (0..100).for_each(|piece| file.zero(piece * PIECE_BYTES..(piece + 1) * PIECE_BYTES).unwrap());
+        assert!(pulse.beats() >= 100);
     }
 }

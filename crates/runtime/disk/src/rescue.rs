@@ -96,7 +96,7 @@ impl Rescue {
         let seal = || {
             self.has_all_files().then_some(()).ok_or(io::ErrorKind::UnexpectedEof)?;
             self.files.iter().try_for_each(File::sync_all)?;
-            layout::sync_parent(&path).and_then(|()| layout::store(&path, &self.seal))
+            layout::sync_parent(&path).and_then(|()| self.seal.store(&path))
         };
         seal().map_err(Error::on("save a copy of the disks in", &self.path))
     }

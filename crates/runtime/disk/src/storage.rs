@@ -147,7 +147,7 @@ pub trait Storage {
     fn begin_copy(&mut self, seal: Seal, used_bytes: u64) -> io::Result<()>;
     /// Durably seals the open copy, which has been synced.
     fn seal_copy(&mut self) -> io::Result<()>;
-    /// Durably puts back any file of the open, sealed copy that has been removed or replaced from outside.
+    /// Durably puts back any file of the open, sealed copy that has been removed or replaced from outside, and a damaged seal.
     fn restore_copy(&mut self) -> io::Result<()>;
     /// Whether that has found such a file, and has not put it back.
     fn lacks_files(&self) -> bool {
@@ -166,6 +166,10 @@ pub trait Storage {
     fn announce(&mut self, edits: &[Edit]) -> io::Result<()>;
     /// Writes to the open copy.
     fn write(&mut self, disk: usize, offset: u64, data: &[u8]) -> io::Result<()>;
+    /// Writes what damaged blocks of the open copy held before. That changes no disk, so a snapshot stays good.
+    fn mend(&mut self, disk: usize, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.write(disk, offset, data)
+    }
     /// Writes zeros to the open copy.
     fn zero(&mut self, disk: usize, offset: u64, bytes: u64) -> io::Result<()>;
     /// Makes every write so far survive a loss of power, and after them the stamp.

@@ -3,13 +3,16 @@
 mod common;
 
 use std::fs::{self, File};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::Command;
 
 use common::{Cluster, RUN, SEEDED, UNSEEDED, import};
 use spanvm_board::{DiskError, DiskOp};
-use spanvm_disk::{Error, Health, Holdings, Recovered, RunId, Stamp, Unchecked, recover};
+use spanvm_disk::{
+    Error, Health, Holdings, Recovered, RunId, Seal, Sink, Source, Stamp, Unchecked, recover, recover_from,
+};
 use tempfile::{TempDir, tempdir};
 
 const BLOCK: usize = 4096;
@@ -332,5 +335,117 @@ fn replica_that_an_older_build_left_between_flushes_is_recovered() {
         overwrite(file(&a, "0.sums"), 4096, &(!crc.finalize()).to_le_bytes().repeat(8));
         assert_recovers(&[&a], 1);
         assert_eq!(stamps(), [Some(stamp)]);
+    }
+}
+
+/// Each harm leaves an image that matches its checksums.
+#[test]
+fn copy_whose_files_are_emptied_or_put_back_in_use_is_given_up() {
+    let harms: [fn(PathBuf, PathBuf); 4] = [
+        |path, _| drop(File::create(path).unwrap()),
+        |path, _| File::options().write(true).open(path).unwrap().set_len(BLOCK as u64).unwrap(),
+        |path, old| File::create(path).unwrap().set_len(old.metadata().unwrap().len()).unwrap(),
+        |path, old| assert!(Command::new("cp").args([old, path]).status().unwrap().success()),
+    ];
+    for harm in harms {
+        let (mut cluster, [a, b, c]) = boot_three();
+        let old = backup(&a);
+        save(&mut cluster, 2);
+        ["0.img", "0.sums"].into_iter().for_each(|name| harm(file(&a, name), file(&old, name)));
+        let offset = common::DISK_BYTES - BLOCK as u64;
+        cluster.submit(DiskOp::Write { offset, data: vec![3; BLOCK].into() });
+        cluster.run_until(|cluster| cluster.has_failed(1) || cluster.pending.is_empty());
+        assert!(cluster.has_failed(1));
+        cluster.give_up(1);
+        assert!(cluster.read(0, 8 * BLOCK) == [2; 8 * BLOCK]);
+        cluster.run_until(|cluster| cluster.pending.is_empty());
+        stop(cluster);
+        assert_recovers(&[&a, &b, &c], 2);
+    }
+}
+
+fn edit_seal(folder: &TempDir, from: &str, to: &str) {
+    let seal = fs::read_to_string(file(folder, "seal.json")).unwrap();
+    overwrite(file(folder, "seal.json"), seal.find(from).unwrap(), to.as_bytes());
+}
+
+#[test]
+fn no_flipped_bit_gives_another_seal() {
+    let folder = tempdir().unwrap();
+    import(folder.path(), 1, RUN, b"data");
+    let (path, copies) = (file(&folder, "seal.json"), || Holdings::of(folder.path(), RUN).unwrap().copies);
+    let sound = copies().remove(0);
+    for (at, byte) in fs::read(&path).unwrap().into_iter().enumerate() {
+        for bit in 0..8 {
+            overwrite(path.clone(), at, &[byte ^ 1 << bit]);
+            assert!(copies().iter().all(|copy| *copy == sound), "bit {bit} of byte {at}");
+        }
+        overwrite(path.clone(), at, &[byte]);
+    }
+}
+
+#[test]
+fn seal_without_a_checksum_must_agree_with_its_image() {
+    let (cluster, [a, _b]) = boot();
+    stop(cluster);
+    let seal = Holdings::of(a.path(), RUN).unwrap().copies.remove(0).seal;
+    fs::write(file(&a, "seal.json"), serde_json::to_vec(&seal).unwrap()).unwrap();
+    assert_recovers(&[&a], 1);
+    edit_seal(&a, "67108864", "27108864");
+    assert!(matches!(recovered(&[&a]), Err(Error::Copy(_))));
+}
+
+#[test]
+fn seal_that_is_damaged_in_use_is_written_again() {
+    let (mut cluster, [a, _b]) = boot();
+    let sound = fs::read(file(&a, "seal.json")).unwrap();
+    edit_seal(&a, "67108864", "27108864");
+    save(&mut cluster, 2);
+    assert!(fs::read(file(&a, "seal.json")).unwrap() == sound);
+}
+
+#[test]
+fn write_that_meets_other_damage_in_each_copy_waits_for_the_mends() {
+    // The scrub must not get there first.
+    const FAR: usize = 4000;
+    let (mut cluster, [a, b]) = boot();
+    (0..16).for_each(|mebibyte| drop(cluster.write(mebibyte << 20, &vec![1; 1 << 20]).unwrap()));
+    damage(&a, FAR);
+    damage(&b, FAR + 1);
+    cluster.write((FAR * BLOCK + 512) as u64, &[2; BLOCK]).unwrap();
+    let expected = [&[1; 512][..], &[2; BLOCK], &[1; BLOCK - 512]].concat();
+    assert!(cluster.read((FAR * BLOCK) as u64, 2 * BLOCK) == expected);
+}
+
+/// A folder, and what happens just before it is read.
+struct Watched<'a>(PathBuf, &'a dyn Fn());
+
+impl Source for Watched<'_> {
+    fn read(&self, seal: &Seal, serial: &str, range: Range<u64>, sink: Sink) -> Result<(), Error> {
+        self.1();
+        self.0.read(seal, serial, range, sink)
+    }
+
+    fn holdings(&self, run: RunId) -> Result<Holdings, Error> {
+        self.0.holdings(run)
+    }
+}
+
+#[test]
+fn recovery_takes_no_block_from_a_copy_that_has_gone_on() {
+    for goes_on_at in [0, 1] {
+        let (cluster, folders) = boot();
+        let (cluster, first) = (std::cell::RefCell::new(cluster), backup(&folders[0]));
+        damage(&first, 3);
+        let go_on = || save(&mut cluster.borrow_mut(), 2);
+        let watch = |folder: &TempDir, event| {
+            (Holdings::of(folder.path(), RUN).unwrap(), Watched(folder.path().into(), event))
+        };
+        let best = if goes_on_at == 0 { &folders[0] } else { &first };
+        let (sources, target) =
+            ([watch(best, &go_on), watch(&folders[1], &go_on)], first.path().join("disk"));
+        let outcome = recover_from(&sources, common::seen_end(), "data", &target, Unchecked::Refuse);
+        assert!(matches!(outcome, Err(Error::StillWritten)), "{outcome:?}");
+        assert!(!target.exists());
     }
 }
