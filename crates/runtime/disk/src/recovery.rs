@@ -73,6 +73,7 @@ pub fn recover_from<'a>(
     for (rank, &(_, copy)) in trusted.iter().enumerate() {
         match export(&trusted, rank, serial, target, unchecked, &mut warnings) {
             Ok(()) => return Ok(account(&evidence, &known, trusted[0].1, copy, warnings)),
+            Err(error @ Error::StillWritten) => return Err(error),
             Err(error) => {
                 warnings.push(format!("the replica of node {} was of no use: {error}", copy.seal.node));
                 first_failure.get_or_insert(error);
@@ -106,11 +107,11 @@ fn export(
     unchecked: Unchecked,
     warnings: &mut Vec<String>,
 ) -> Result<(), Error> {
-    let (source, SealedCopy { seal, .. }) = trusted[rank];
-    let mut salvage = Salvage::begin(source, seal, serial, target)?;
+    let (source, copy @ SealedCopy { seal, .. }) = trusted[rank];
+    let mut salvage = Salvage::begin(source, copy, serial, target)?;
     let damaged = salvage.damaged_blocks();
     for &(source, other) in trusted[..rank].iter().chain(&trusted[rank + 1..]) {
-        if let Err(error) = salvage.mend_from(source, &other.seal) {
+        if let Err(error) = salvage.mend_from(source, other) {
             warnings.push(format!("the replica of node {} could not be read: {error}", other.seal.node));
         }
     }

@@ -272,7 +272,7 @@ pub fn adopt_copy(folder: &Path, seal: &Seal, me: NodeId) -> Result<(), Error> {
             }
         }
         layout::sync_parent(&layout::seal_path(&new))?;
-        layout::store(&layout::seal_path(&new), &seal)
+        seal.store(&layout::seal_path(&new))
     };
     link().map_err(Error::on("use", &old))
 }

@@ -105,6 +105,14 @@ pub(crate) enum Place {
 }
 
 impl Source for Place {
+    fn holdings(&self, run: RunId) -> Result<Holdings, DiskError> {
+        match *self {
+            Self::Folder(ref folder) => folder.holdings(run),
+            Self::Node(address, ref keys) => ask_within(READING_PATIENCE, address, keys, run)
+                .map_err(|reason| DiskError::Remote(Error::node(address)(reason).to_string())),
+        }
+    }
+
     fn read(&self, seal: &Seal, serial: &str, range: Range<u64>, sink: Sink) -> Result<(), DiskError> {
         let (address, keys) = match *self {
             Self::Folder(ref folder) => return folder.read(seal, serial, range, sink),
@@ -126,7 +134,16 @@ impl Source for Place {
 }
 
 pub(crate) fn ask(address: SocketAddr, keys: &Keys, run: RunId) -> Result<Holdings, CallError> {
-    match Connection::open(address, keys, PATIENCE)?.call(&Request::Holdings(run))? {
+    ask_within(PATIENCE, address, keys, run)
+}
+
+fn ask_within(
+    patience: Duration,
+    address: SocketAddr,
+    keys: &Keys,
+    run: RunId,
+) -> Result<Holdings, CallError> {
+    match Connection::open(address, keys, patience)?.call(&Request::Holdings(run))? {
         Reply::Holdings(holdings) => Ok(holdings),
         _ => Err(CallError::Unexpected),
     }
