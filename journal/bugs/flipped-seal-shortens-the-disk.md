@@ -1,13 +1,15 @@
-# A flipped bit in a seal shortened `--disk`
+# A flipped bit in a seal shortened the disk
 
 **Found by** a separate review of the operator's tools.
 
-**How it showed.** The size in one replica's seal was damaged. `--disk` was replaced by a shorter file, with status 0.
+**How it showed.** One digit of a size changed in one `seal.json`. At an ordinary end `--disk` went from 67,108,864 to 27,108,864 bytes, with status 0, and all replicas were freed.
 
-**Cause.** A seal has no checksum, and an image could be longer than it said.
+**Cause.** A seal had no checksum, and an image could be longer than its seal said.
 
-**Fix.** An image must have exactly its seal's size, so another replica is read.
+**Fix.** A seal has a checksum, and one that fails it is no seal. Those of formats 1 and 2 have none, so an image must also be exactly as long as its seal says.
+A live replica writes a damaged seal again, as it does a removed one.
 
-**Cost.** None.
+**Cost.** The seal is read after each change. A replica whose seal is damaged at rest is of no use, even if the field did not matter. Records of views still have no checksum.
 
-**Test.** `tests/defects/stored/flipped-seal-shortens-the-disk`.
+**Test.** `tests/defects/stored/flipped-seal-shortens-the-disk`, `no_flipped_bit_gives_another_seal`, `seal_without_a_checksum_must_agree_with_its_image` and
+`seal_that_is_damaged_in_use_is_written_again`.

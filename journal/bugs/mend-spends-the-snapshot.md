@@ -2,11 +2,12 @@
 
 **Found by** a separate review of the operator's tools.
 
-**How it showed.** After a resume, the scrub mended one block. After a loss of power, the snapshot was called stale, although nothing had left the guest.
+**How it showed.** A byte of one replica went bad in a snapshot. After `resume` and a loss of power before any output, the snapshot was called stale, and the guest was lost.
 
-**Cause.** Every write to a copy spent the share beside it.
+**Cause.** A mend was a write like any other, and a write to a copy spends the share beside it.
 
-**Fix.** Only the announcement of a change of the guest's does.
+**Fix.** Until a node has been ordered to make an edit, its mends go through `Storage::mend`, which spends nothing. After that they spend as before, since the blocks of
+another copy may bring an edit that has failed on this one.
 
 **Cost.** None.
 

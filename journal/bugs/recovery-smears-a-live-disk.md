@@ -1,13 +1,13 @@
-# Recovery gave a disk that never was, from a running guest
+# A recovery from a running guest's folders gave a disk that never was
 
 **Found by** a separate review of the operator's tools.
 
-**How it showed.** `recover-disk --from` the folders of a guest that was writing exited with 0. The disk had a late write, and lacked earlier ones.
+**How it showed.** `recover-disk --from` on the folders of a guest that was writing exited with 0. The disk had a late write, and lacked earlier ones.
 
-**Cause.** Nothing checked that no node writes to the copy.
+**Cause.** Nothing checked that a copy stayed the same while it was read.
 
-**Fix.** A read of a copy fails if its stamp is not the same afterwards.
+**Fix.** That of [thaw-smears-a-recovered-disk](thaw-smears-a-recovered-disk.md). Asking whether the guest runs would not do, since with only folders there may be nobody to ask.
 
-**Cost.** None.
+**Cost.** None beyond that fix's.
 
 **Test.** `tests/defects/stored/recovery-smears-a-live-disk`.
