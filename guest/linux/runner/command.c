@@ -8,6 +8,7 @@
 #include <poll.h>
 #include <pthread.h>
 #include <sched.h>
+#include <semaphore.h>
 #include <signal.h>
 #include <stdatomic.h>
 #include <stdio.h>
@@ -35,6 +36,7 @@ static struct pump input = {.port = PORT_STDIO};
 static struct pump outputs[] = {{.port = PORT_STDIO}, {.port = PORT_STDERR}};
 static pid_t command;
 static unsigned grace_s;
+static sem_t stopped;
 static atomic_int stop_signal, has_grace_run_out;  // Not a bool, which would need libatomic.
 // Why the job's answer may not be whole. It follows the command's own stderr.
 static char complaint[NAMES_BYTES + 256];
@@ -149,6 +151,25 @@ uint64_t now_ms(void) {
     return now.tv_sec * 1000ull + now.tv_nsec / 1000000;
 }
 
+static void kill_everything(void) {
+    has_grace_run_out = true;
+    kill(-1, SIGKILL);
+}
+
+// Kills everything once a command that was stopped has had its grace. That stands still while it cannot save its work.
+static void *enforce_grace(void *unused) {
+    struct disk_watch disks = {0};
+    while (sem_wait(&stopped) != 0)
+        continue;
+    for (uint64_t waited_ms = 0, last_ms = now_ms(); waited_ms < grace_s * 1000ull; last_ms = now_ms()) {
+        usleep(LOOK_MS * 1000);
+        if (!are_disks_held_up(&disks))
+            waited_ms += now_ms() - last_ms;
+    }
+    kill_everything();
+    return unused;
+}
+
 void start_command(const struct request *request) {
     char **arguments = request->arguments;
     grace_s = request->grace_s;
@@ -161,15 +182,11 @@ void start_command(const struct request *request) {
         become_command(arguments, standard);
     for (int fd = 0; fd < 3; fd++)
         close(standard[fd]);
+    sem_init(&stopped, false, 0);
+    start_thread(enforce_grace, NULL);
     start_thread(pump_input, &input);
     for (int i = 0; i < 2; i++)
         outputs[i].thread = start_thread(pump_output, &outputs[i]);
-}
-
-static void kill_everything(int signal) {
-    (void)signal;
-    has_grace_run_out = true;
-    kill(-1, SIGKILL);
 }
 
 // The signal goes to the command's process group, as a terminal's or a scheduler's would.
@@ -178,11 +195,10 @@ void stop_command(int number) {
         return;
     if (kill(-command, number) != 0)
         kill(command, number);  // It has not made its group yet.
-    signal(SIGALRM, kill_everything);
     if (grace_s > 0)
-        alarm(grace_s);
+        sem_post(&stopped);
     else
-        kill_everything(SIGALRM);
+        kill_everything();
 }
 
 bool was_command_stopped(void) {

@@ -84,3 +84,19 @@ void sync_data_disks(void) {
         sync_path(DEVICE, fsync);
     }
 }
+
+// Whether the disks have had requests under way for a second, and have finished none. They do so while a lost node is repaired.
+bool are_disks_held_up(struct disk_watch *watch) {
+    uint64_t finished = 0, under_way = 0;
+    for (const char *const *path = (const char *[]){"/sys/block/vda/stat", "/sys/block/vdb/stat", NULL}; *path; path++) {
+        uintmax_t writes, requests;
+        FILE *counts = fopen(*path, "re");
+        if (counts && fscanf(counts, "%*u %*u %*u %*u %ju %*u %*u %*u %ju", &writes, &requests) == 2)
+            finished += writes, under_way += requests;
+        if (counts)
+            fclose(counts);
+    }
+    if (under_way == 0 || finished != watch->finished || watch->moved_ms == 0)
+        *watch = (struct disk_watch){finished, now_ms()};
+    return now_ms() - watch->moved_ms >= 1000;
+}

@@ -80,6 +80,7 @@ static bool has_children(void) {
 
 // Returns false if the grace has run out, and `names` then lists what is left.
 bool wait_for_leftovers(unsigned grace_s, bool keeps_files, char names[static NAMES_BYTES]) {
+    struct disk_watch disks = {0};
     for (uint64_t waited_ms = 0;;) {
         uint64_t began_ms = now_ms();
         bool can_add = has_children() && (keeps_files || is_output_open() || count_unsent().open_bytes > 0);
@@ -88,7 +89,7 @@ bool wait_for_leftovers(unsigned grace_s, bool keeps_files, char names[static NA
         if (waited_ms >= grace_s * 1000ull)
             return false;
         usleep(LOOK_MS * 1000);
-        if (!is_output_held_up())
+        if (!is_output_held_up() && !are_disks_held_up(&disks))
             waited_ms += look_ms(began_ms);
     }
 }

@@ -43,6 +43,11 @@ struct unsent {
     uint64_t bytes, open_bytes, ends;
 };
 
+// How many writes the disks had finished, and when they were last seen to move or to be idle.
+struct disk_watch {
+    uint64_t finished, moved_ms;
+};
+
 // A program that is run as a child. `output`, unless it is negative, becomes its descriptor `output_as`.
 struct tool {
     char **arguments, **variables;
@@ -90,6 +95,7 @@ bool has_changed_files(void);
 // disks.c
 bool find_data_disks(void);
 void sync_data_disks(void);
+bool are_disks_held_up(struct disk_watch *watch);
 
 // connections.c
 struct unsent count_unsent(void);
