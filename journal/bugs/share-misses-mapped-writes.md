@@ -8,6 +8,6 @@
 
 **Fix.** Until a file's last change is ten minutes old, each opening holds what was served against its digests. If they differ, the path gets another node. Dropping the guest's cache at each opening would have had every pass over the reads cross the network.
 
-**Cost.** For those ten minutes, and once after them, an opening reads on the host what the guest has read. A mapping whose pages stay dirty for longer, as on tmpfs, is still missed after that.
+**Cost.** For those ten minutes, and once after them, an opening reads on the host what the guest has read, [within a limit](each-opening-rereads-a-share.md). A mapping whose pages stay dirty for longer, as on tmpfs, is still missed after that.
 
 **Test.** `tests/defects/connectors/share-misses-mapped-writes`.

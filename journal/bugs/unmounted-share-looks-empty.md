@@ -8,6 +8,6 @@
 
 **Fix.** The same. The guest cannot look a share's top up anew, so the client stops with 125.
 
-**Cost.** A share that was made anew, and lacks a name that the job once saw, takes `--pass-read-errors`.
+**Cost.** A share that was made anew, and lacks a name that the job last saw, takes `--pass-read-errors`.
 
 **Test.** `tests/defects/connectors/unmounted-share-looks-empty`.

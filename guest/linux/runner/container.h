@@ -11,10 +11,12 @@ int lock_folder(const char *path);
 
 // container_links.c
 void note_binding(const char *path);
+void note_start(const char *path);
 void note_containers_folder(const char *folder);
 
 // container_overlay.c
-char *open_read_only(const char *folder);
+char *name_overlay(const char *folder);
+char *open_read_only(const char *folder, const char *opened);
 
 // container_mounts.c
 void enter_root(const char *root, const char *source, const char *start);

@@ -16,7 +16,8 @@
 
 #include "container.h"
 
-// ENTERED has notes that each end in a zero: a path that was bound, or a folder of a container's after its device and inode.
+// ENTERED has notes that each end in a zero: a path that was bound, a command's first folder after a dot, or a folder of a
+// container's after its device and inode.
 #define FOLDER_NOTE "%ju-%ju"
 
 enum { MOST_LINKS = 40 };
@@ -52,7 +53,13 @@ static void add_note(const char *new) {
 }
 
 void note_binding(const char *path) {
-    add_note(path);
+    if (strcmp(path, "/") != 0)
+        add_note(path);
+}
+
+// The guest's / is never bound, and /job always is.
+void note_start(const char *path) {
+    add_note(format(".%s", strcmp(path, "/") == 0 ? "/job" : path));
 }
 
 void note_containers_folder(const char *folder) {
@@ -80,11 +87,14 @@ static bool may_have(const char *note, const char *path) {
 static bool may_be_a_containers(const char *start, const char *rest) {
     char whole[2 * PATH_MAX];
     snprintf(whole, sizeof whole, "%s%s", start, rest);
-    for (char *note = NULL; (note = argz_next(notes, notes_bytes, note));)
+    bool was_shown_to_all = true;
+    for (char *note = NULL; (note = argz_next(notes, notes_bytes, note));) {
         if (*note == '/' && path_below(note, start))
             return false;
-    for (char *note = NULL; (note = argz_next(notes, notes_bytes, note));)
-        if (*note != '/' && may_have(note, whole))
+        was_shown_to_all &= *note != '.' || path_below(note + 1, start);
+    }
+    for (char *note = NULL; !was_shown_to_all && (note = argz_next(notes, notes_bytes, note));)
+        if (*note != '/' && *note != '.' && may_have(note, whole))
             return true;
     return false;
 }

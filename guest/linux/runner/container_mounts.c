@@ -32,10 +32,10 @@ static void add_binding_at(const char *path, const char *origin) {
         return;
     require(tree >= 0 && (bindings = reallocarray(bindings, binding_count + 1, sizeof *bindings)), path);
     bindings[binding_count++] = (struct binding){format("%s", path), tree};
-    note_binding(origin);
 }
 
 static void add_binding(const char *path) {
+    note_binding(path);
     add_binding_at(path, path);
 }
 
@@ -43,7 +43,8 @@ static void find_bindings(const char *root, const char *source, const char *star
     add_binding("/job");
     add_binding("/tmp");
     add_binding("/etc/hosts");
-    add_binding(start);
+    add_binding_at(start, start);
+    note_start(start);
     FILE *mounts = setmntent("/proc/self/mounts", "re");
     for (struct mntent *mount; mounts && (mount = getmntent(mounts));) {
         if (!path_below(CONTAINERS, mount->mnt_dir))
@@ -69,14 +70,14 @@ static bool is_covered(const struct binding *binding) {
     return false;
 }
 
-// What a copy has by that name is moved aside. A file's mount point is a socket, which cannot pass for an empty file.
+// What a copy has by that name is moved aside. A file's mount point in one is a socket, which cannot pass for an empty file.
 static void make_mount_point(const char *path, bool is_folder) {
     for (char *aside = format("%s~", path); is_a_copy && renameat2(AT_FDCWD, path, AT_FDCWD, aside, RENAME_NOREPLACE) != 0 && errno == EEXIST;)
         aside = format("%s~", aside);
-    require((is_folder ? mkdir(path, 0755) : mknod(path, S_IFSOCK, 0)) == 0, path);
+    require((is_folder ? mkdir(path, 0755) : mknod(path, is_a_copy ? S_IFSOCK : S_IFREG | 0644, 0)) == 0, path);
 }
 
-// The container's links are followed to folders, as from /lib to /usr/lib. A file is mounted over a link.
+// The container's links are followed on the way, as from /lib to /usr/lib, and at the end only if they cannot be moved aside.
 static void attach(const struct binding *binding) {
     struct stat wanted, present;
     char *path = strdupa(binding->path);
@@ -87,9 +88,15 @@ static void attach(const struct binding *binding) {
             make_mount_point(path, true);
     }
     bool is_folder = S_ISDIR(wanted.st_mode);
-    if ((is_folder ? stat : lstat)(path, &present) != 0 || S_ISDIR(present.st_mode) != is_folder)
+    if ((is_folder && !is_a_copy ? stat : lstat)(path, &present) != 0 || S_ISDIR(present.st_mode) != is_folder)
         make_mount_point(path, is_folder);
     require(move_mount(binding->tree, "", AT_FDCWD, path, MOVE_MOUNT_F_EMPTY_PATH | (is_folder ? MOVE_MOUNT_T_SYMLINKS : 0)) == 0, path);
+}
+
+static bool shows(const struct binding *binding) {
+    struct stat wanted, present;
+    return fstat(binding->tree, &wanted) == 0 && stat(binding->path, &present) == 0 && wanted.st_dev == present.st_dev &&
+           wanted.st_ino == present.st_ino;
 }
 
 // `root` was made from `source`, or is the same. The process goes on in the guest's folder `start`.
@@ -104,6 +111,9 @@ void enter_root(const char *root, const char *source, const char *start) {
     for (const struct binding *binding = bindings; binding < bindings + binding_count; binding++)
         if (!is_covered(binding))
             attach(binding);
+    for (const struct binding *binding = bindings; binding < bindings + binding_count; binding++)
+        if (!is_covered(binding) && !shows(binding))
+            refuse(format("one of its links would have another folder cover %s", binding->path));
     umask(mask);
     close(lock);
     require(chdir(start) == 0, start);

@@ -56,11 +56,16 @@ static void mount_overlay(const char *folder, const char *name) {
     require(mount("changes", "root", NULL, MS_BIND, NULL) == 0, "a copy");
 }
 
+// The folder for a container's changes. A device's number is used again, and that of a mount of the guest's is not.
+char *name_overlay(const char *folder) {
+    enum { UNIQUE_MOUNT = 0x4000 };  // STATX_MNT_ID_UNIQUE, of Linux 6.8
+    struct statx status;
+    require(statx(AT_FDCWD, folder, 0, STATX_INO | UNIQUE_MOUNT, &status) == 0, folder);
+    return format(CONTAINERS "/%ju-%ju", (uintmax_t)status.stx_mnt_id, (uintmax_t)status.stx_ino);
+}
+
 // To be called in a mount namespace of the command's own. Other commands wait until this one has started.
-char *open_read_only(const char *folder) {
-    struct stat status;
-    require(stat(folder, &status) == 0, folder);
-    char *opened = format(CONTAINERS "/%ju-%ju", (uintmax_t)status.st_dev, (uintmax_t)status.st_ino);
+char *open_read_only(const char *folder, const char *opened) {
     make_parents(format("%s/", opened));
     int lock = lock_folder(opened), running = copy_running_root(opened);
     require(fchdir(lock) == 0, opened);

@@ -17,17 +17,16 @@ use fuse_backend_rs::abi::fuse_abi::{Attr, stat64};
 use fuse_backend_rs::api::filesystem::{
     Context, DirEntry, Entry, FileSystem, FsOptions, OpenOptions, ZeroCopyWriter,
 };
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::error;
-use crate::ledger::{self, Refusal};
+use crate::ledger::{self, Name, Refusal};
 use crate::nodes::TOP;
 use crate::shared_files::{SharedFiles, is_single};
 use crate::tree::NOWHERE;
-use crate::version::Version;
+use crate::version::{Version, digest};
 
 /// How long the guest may rely on a name or an attribute. Opening a file always asks.
-const VALIDITY: Duration = Duration::from_secs(10);
+pub(crate) const VALIDITY: Duration = Duration::from_secs(10);
 /// What `stat` suggests as the size of a read.
 const BLOCK_BYTES: u32 = 128 << 10;
 const SECTOR_BYTES: u64 = 512;
@@ -82,7 +81,7 @@ impl Request<'_> {
     fn entry(&self, path: &Path) -> io::Result<Option<Entry>> {
         let Some(metadata) = self.files.tree.find(path)? else { return Ok(None) };
         let version = self.files.version(path, &metadata)?;
-        let inode = self.files.nodes.add(path, version.number)?;
+        let inode = self.files.nodes.add(path, self.files.node_for_lookup(path, version)?)?;
         let (attr, attr_timeout) = attributes(inode, path, version);
         Ok(Some(Entry { inode, attr, attr_timeout, entry_timeout: VALIDITY, ..Entry::default() }))
     }
@@ -182,7 +181,10 @@ impl FileSystem for Request<'_> {
         };
         // It may be the folder that has just gone.
         find_folder()?;
-        Err(self.conclude(thread).map_or_else(|trouble| self.files.fault(&path, trouble), |()| reason))
+        let noted = self.files.ledger.lock().note_absence(Name::of(&path));
+        Err(noted
+            .and_then(|()| self.conclude(thread))
+            .map_or_else(|trouble| self.files.fault(&path, trouble), |()| reason))
     }
 
     /// What has been opened keeps the attributes that it had, as it would on the host. Linux does not always say that it
@@ -336,10 +338,6 @@ fn attributes(node: u64, path: &Path, version: Version) -> (stat64, Duration) {
     let times = Attr { atime: seconds, mtime: seconds, ctime: seconds, mtimensec, ..Attr::default() };
     let attr = Attr { ino: node, size, blocks, mode, nlink: 1, blksize: BLOCK_BYTES, ..times };
     (attr.into(), if is_single(path, version) { Duration::ZERO } else { VALIDITY })
-}
-
-fn digest(path: &Path) -> u64 {
-    xxh3_64(path.as_os_str().as_bytes())
 }
 
 fn plain_folder(node: u64) -> stat64 {

@@ -6,18 +6,22 @@
 
 use std::io;
 use std::path::Path;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use cap_std::fs::{Metadata, MetadataExt};
 
 use crate::error;
-use crate::ledger::Entry;
+use crate::file_system::VALIDITY;
+use crate::ledger::{Entry, Folder, Name, Shown};
+use crate::nodes::TOP;
 use crate::shared_files::{SharedFiles, has_digests};
-use crate::version::{Version, identity_of, vary};
+use crate::version::{Version, digest, identity_of, vary};
 
 /// For so long after a change, a file's times are not relied on. Linux writes a dirty page back within a minute, and the
 /// next store then moves them. The rest is for a file server's clock.
 const UNSETTLED: Duration = Duration::from_secs(600);
+/// A file of which the guest has had more blocks is checked only as often as its attributes are.
+const BLOCKS_CHECKED_EVERY_TIME: usize = 8;
 
 impl SharedFiles {
     /// The version at a path, with the node that a lookup gives.
@@ -30,29 +34,79 @@ impl SharedFiles {
         Ok(Version { number, ..version })
     }
 
+    /// The node that a lookup gives. A file that has only been moved, linked or copied keeps the one that it had.
+    pub fn node_for_lookup(&self, path: &Path, version: Version) -> io::Result<u64> {
+        let (name, likeness) = (Name::of(path), self.likeness(path, version)?);
+        let last =
+            self.ledger.lock().shown(name).filter(|last| last.likeness == likeness).map(|last| last.node);
+        if let Some(node) = last
+            && self.can_stand_for(node, version)?
+        {
+            return Ok(node);
+        }
+        let shown = Some(Shown { node: version.number, likeness });
+        self.ledger.lock().record(Entry::Shown { name, shown }).map(|()| version.number)
+    }
+
+    fn can_stand_for(&self, node: u64, version: Version) -> io::Result<bool> {
+        let mut ledger = self.ledger.lock();
+        if ledger.number(node) == version.number {
+            return Ok(true);
+        } else if version.is_folder() || !ledger.is_whole() {
+            return Ok(false);
+        } else if ledger.given(node).is_none() || !version.is_file() {
+            return ledger.record(Entry::StandsFor { node, version }).map(|()| true);
+        }
+        drop(ledger);
+        Ok(self.open_file(node).is_ok())
+    }
+
+    /// A digest of all that the guest can learn of a name without opening it.
+    fn likeness(&self, path: &Path, version: Version) -> io::Result<u64> {
+        let Version { bytes, modified: (seconds, nanos), mode, .. } = version;
+        Ok(match () {
+            _ if version.is_folder() => 0,
+            _ if version.is_file() => {
+                [seconds as u64, nanos as u64, mode.into()].into_iter().fold(bytes, vary)
+            }
+            _ => digest(&self.tree.own_target(path)?),
+        })
+    }
+
     /// A share's top has one node for good, so another folder takes its place only at the user's word.
     fn node_of_folder(&self, path: &Path, first: u64, identity: u64) -> io::Result<u64> {
         let known = self.ledger.lock().folders(first).to_vec();
-        if let Some(&(node, _)) = known.iter().find(|it| it.1 == identity) {
-            return Ok(node);
+        if let Some(folder) = known.iter().find(|it| it.identity == identity) {
+            return Ok(folder.node);
         }
-        let is_top = path.iter().count() == 1;
+        let parent = match path.parent().filter(|it| !it.as_os_str().is_empty()) {
+            Some(above) => self.version(above, &self.tree.metadata(above)?)?.number,
+            None => TOP,
+        };
         let node = match known.last() {
             None => first,
-            Some(_) if is_top && self.witness.passes_errors() => first,
-            Some(&(node, _)) if self.has_all_that_was_given(path) => node,
-            Some(_) if is_top => return Err(error(libc::ESTALE)),
+            Some(_) if parent == TOP && self.witness.passes_errors() => first,
+            Some(last) if last.parent == parent && self.has_all_that_was_given(path) => last.node,
+            Some(_) if parent == TOP => return Err(error(libc::ESTALE)),
             Some(_) => vary(first, identity),
         };
-        self.ledger.lock().record(Entry::Folder { first, node, identity }).map(|()| node)
+        self.ledger
+            .lock()
+            .record(Entry::Folder { first, folder: Folder { node, identity, parent } })
+            .map(|()| node)
     }
 
-    /// Whether a folder has every name that the guest has heard of below it, and the bytes that it has had.
+    /// Whether a folder has every name that the guest last found below it, and the bytes and links that it has had.
     fn has_all_that_was_given(&self, folder: &Path) -> bool {
-        self.nodes.below(folder).into_iter().all(|(path, mut nodes)| {
-            nodes.retain(|&node| self.ledger.lock().given(node).is_some_and(|it| it.version.is_file()));
-            self.tree.metadata(&path).is_ok()
-                && (nodes.is_empty() || nodes.into_iter().any(|node| self.open_file(node).is_ok()))
+        self.nodes.below(folder).into_iter().all(|path| {
+            let Some(Shown { node, likeness }) = self.ledger.lock().shown(Name::of(&path)) else {
+                return true;
+            };
+            let was_opened = self.ledger.lock().given(node).is_some_and(|it| it.version.is_file());
+            self.tree.metadata(&path).is_ok_and(|metadata| match Version::of(&path, &metadata) {
+                _ if was_opened => self.open_file(node).is_ok(),
+                version => version.is_file() || self.likeness(&path, version).is_ok_and(|it| it == likeness),
+            })
         })
     }
 
@@ -61,9 +115,14 @@ impl SharedFiles {
         let (now, (_, file, version)) = (SystemTime::now(), self.open_file(node)?);
         let (metadata, mut ledger) = (file.metadata()?, self.ledger.lock());
         let Some(given) = ledger.given(node).filter(|given| !given.is_settled) else { return Ok(()) };
-        if !has_digests(&file, version, &given.digests)? {
+        let (is_large, mut checked) = (given.digests.len() > BLOCKS_CHECKED_EVERY_TIME, self.checked.lock());
+        checked.retain(|_, at| at.elapsed() < VALIDITY);
+        if checked.contains_key(&node) {
+            return Ok(());
+        } else if !has_digests(&file, version, &given.digests)? {
             return ledger.record(Entry::Outdated { number: version.number });
         }
+        checked.extend(is_large.then(|| (node, Instant::now())));
         let changed = UNIX_EPOCH + Duration::from_secs(metadata.ctime().max(0) as u64);
         let is_settled = now.duration_since(changed).is_ok_and(|age| age > UNSETTLED);
         let identity = identity_of(&metadata);

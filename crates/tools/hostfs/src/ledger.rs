@@ -10,6 +10,7 @@
 //! that another ledger has been in use. Without a whole ledger, a node stands for its own version and no other.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::FileExt;
@@ -17,7 +18,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use crate::version::{Version, vary};
+use crate::version::{Version, digest, vary};
 
 /// The unit of a digest.
 pub(crate) const BLOCK_BYTES: u64 = 1 << 20;
@@ -74,11 +75,15 @@ pub(crate) enum Entry {
         from: u64,
         to: u64,
     },
-    /// A node stands for the folder with this identity, at the path whose first node was `first`.
+    /// A node stands for a folder, at the path whose first node was `first`.
     Folder {
         first: u64,
-        node: u64,
-        identity: u64,
+        folder: Folder,
+    },
+    /// What the guest has last been told of a name.
+    Shown {
+        name: Name,
+        shown: Option<Shown>,
     },
     /// A node's file still had the bytes that were served. Once it is settled, any change will move its times.
     Checked {
@@ -90,6 +95,30 @@ pub(crate) enum Entry {
     Outdated {
         number: u64,
     },
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Folder {
+    pub node: u64,
+    pub identity: u64,
+    /// The node of the folder that it lay in.
+    pub parent: u64,
+}
+
+/// The digests of a folder's path, and of a name in it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Name(u64, u64);
+
+impl Name {
+    pub fn of(path: &Path) -> Self {
+        Self(path.parent().map_or(0, digest), path.file_name().map_or(0, |name| digest(name.as_ref())))
+    }
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Shown {
+    pub node: u64,
+    pub likeness: u64,
 }
 
 /// A handle's file.
@@ -121,8 +150,9 @@ pub(crate) struct Given {
 struct Contents {
     is_whole: bool,
     given: HashMap<u64, Given>,
-    /// By a path's first node: all its nodes, the latest last, each with its folder's identity.
-    folders: HashMap<u64, Vec<(u64, u64)>>,
+    /// By a path's first node: all its folders, the latest last.
+    folders: HashMap<u64, Vec<Folder>>,
+    shown: BTreeMap<Name, Shown>,
     outdated: HashSet<u64>,
     handles: HashMap<u64, Opening>,
     /// The latest handles that were closed, by the request that did so.
@@ -193,7 +223,26 @@ impl Ledger {
         number
     }
 
-    pub fn folders(&self, first: u64) -> &[(u64, u64)] {
+    pub fn shown(&self, name: Name) -> Option<Shown> {
+        self.contents.shown.get(&name).copied()
+    }
+
+    pub fn note_absence(&mut self, name: Name) -> io::Result<()> {
+        self.shown(name).map_or(Ok(()), |_| self.record(Entry::Shown { name, shown: None }))
+    }
+
+    /// The guest is about to be told that a folder has only these names.
+    pub fn keep_only(&mut self, folder: &Path, names: &[OsString]) -> io::Result<()> {
+        let (folder, present) =
+            (digest(folder), HashSet::<_>::from_iter(names.iter().map(|it| digest(it.as_ref()))));
+        let known =
+            self.contents.shown.range(Name(folder, 0)..=Name(folder, u64::MAX)).map(|(&name, _)| name);
+        Vec::from_iter(known.filter(|name| !present.contains(&name.1)))
+            .into_iter()
+            .try_for_each(|it| self.note_absence(it))
+    }
+
+    pub fn folders(&self, first: u64) -> &[Folder] {
         self.contents.folders.get(&first).map_or(&[], Vec::as_slice)
     }
 
@@ -294,10 +343,12 @@ impl Contents {
                 let given = self.given.entry(node).or_insert(afresh(version, 0));
                 (given.version, given.is_settled) = (version, false);
             }
-            Entry::Folder { first, node, identity } => {
+            Entry::Shown { name, shown: Some(shown) } => _ = self.shown.insert(name, shown),
+            Entry::Shown { name, shown: None } => _ = self.shown.remove(&name),
+            Entry::Folder { first, folder } => {
                 let known = self.folders.entry(first).or_default();
-                known.retain(|it| it.0 != node);
-                known.push((node, identity));
+                known.retain(|it| it.node != folder.node);
+                known.push(folder);
             }
             Entry::Checked { node, identity, is_settled } => {
                 self.given

@@ -6,7 +6,7 @@
 //! The way back, from a number to its path, is only a cache. It is kept in a file that is never synced, and if a number is
 //! not there, every share is searched once.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, Read, Write};
@@ -61,14 +61,14 @@ impl Nodes {
         known().or_else(after_search).ok_or(error(libc::ESTALE))
     }
 
-    /// The known paths below a folder, each with its nodes.
-    pub fn below(&self, folder: &Path) -> HashMap<PathBuf, Vec<u64>> {
-        let mut below = HashMap::<_, Vec<_>>::new();
-        for (&node, path) in self.paths.lock().iter().filter(|it| it.1.starts_with(folder) && it.1 != folder)
-        {
-            below.entry(path.clone()).or_default().push(node);
-        }
-        below
+    /// The known paths below a folder.
+    pub fn below(&self, folder: &Path) -> HashSet<PathBuf> {
+        self.paths
+            .lock()
+            .values()
+            .filter(|path| path.starts_with(folder) && *path != folder)
+            .cloned()
+            .collect()
     }
 
     fn add_all(&self, tree: &Tree) {

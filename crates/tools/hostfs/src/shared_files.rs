@@ -1,11 +1,12 @@
 //! The host's files by node. Whatever is done with a node first checks that the file is the version that it stands for.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::ffi::OsString;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Instant;
 
 use cap_std::fs::{Dir, File, FileExt, MetadataExt};
 use parking_lot::Mutex;
@@ -31,6 +32,8 @@ pub(crate) struct SharedFiles {
     pub nodes: Nodes,
     pub ledger: Mutex<Ledger>,
     pub witness: Box<dyn Witness>,
+    /// The large files whose cached bytes were checked lately. It is locked after the ledger.
+    pub checked: Mutex<HashMap<u64, Instant>>,
     /// The last folder that was listed, by node and inode, since a long one is asked for in many pieces.
     listed: Mutex<((u64, u64), Listing)>,
     /// The folders that were used last, newest first, by node and inode. They are held open to tell a removal from a move.
@@ -44,6 +47,7 @@ impl SharedFiles {
             nodes,
             ledger: Mutex::new(ledger),
             witness,
+            checked: Mutex::default(),
             listed: Mutex::default(),
             watched: Mutex::default(),
         }
@@ -179,7 +183,9 @@ impl SharedFiles {
             return Ok(listing);
         }
         let with_offset = |name: OsString| ((xxh3_64(name.as_bytes()) >> 1).max(3), name);
-        let names = self.tree.names(folder)?.into_iter().map(with_offset);
+        let names = self.tree.names(folder)?;
+        self.ledger.lock().keep_only(folder, &names)?;
+        let names = names.into_iter().map(with_offset);
         let mut listing = Vec::from_iter([(1, ".".into()), (2, "..".into())].into_iter().chain(names));
         listing.sort();
         let listing = Arc::new(listing);

@@ -109,10 +109,15 @@ impl Tree {
         (folder.dir_metadata().ok()?.dev() == share.dir_metadata().ok()?.dev()).then_some(folder)
     }
 
+    /// A link's target on the host.
+    pub fn own_target(&self, path: &Path) -> io::Result<PathBuf> {
+        let (folder, rest) = self.resolve(path)?;
+        folder.read_link_contents(rest)
+    }
+
     /// A link's target in the guest, and whether that is known to lead nowhere.
     pub fn link_target(&self, path: &Path) -> io::Result<(PathBuf, bool)> {
-        let ((folder, rest), place) = (self.resolve(path)?, &self.places[self.split(path)?.0]);
-        let own_target = folder.read_link_contents(rest)?;
+        let (own_target, place) = (self.own_target(path)?, &self.places[self.split(path)?.0]);
         let link = self.host_path(path);
         let end = if_present(fs::canonicalize(&link))?;
         if end.is_none() && place.has_own_end(&link)? {

@@ -29,6 +29,10 @@ pub(crate) fn identity_of(it: &Metadata) -> u64 {
     vary(it.ino(), born.unwrap_or_default().as_nanos() as u64)
 }
 
+pub(crate) fn digest(path: &Path) -> u64 {
+    xxh3_64(path.as_os_str().as_bytes())
+}
+
 /// Another number that can be a node's.
 pub(crate) fn vary(number: u64, seed: u64) -> u64 {
     xxh3_64_with_seed(&number.to_le_bytes(), seed).max(TOP + 1)

@@ -274,6 +274,9 @@ fn share_by_itself_moves_on_once_nobody_has_it_open() {
     assert_eq!((guest.size(node), guest.open(Opcode::Open, node)), (Ok(12), Err(libc::ESTALE)));
     assert_eq!((guest.open(Opcode::Open, node), guest.faults()), (Err(libc::ESTALE), 1));
     guest.release(node, old);
+    fs::write(root.path().join("single"), "less").unwrap();
+    assert_eq!(guest.size(node), Ok(4));
+    fs::write(root.path().join("single"), "a longer one").unwrap();
     assert_eq!(guest.size(node), Ok(12));
     let new = guest.open(Opcode::Open, node).unwrap();
     assert_eq!(guest.read_open(Opcode::Read, node, new, 0).unwrap(), b"a longer one");
