@@ -1,12 +1,10 @@
 # A second parity is put back on the disk that hangs
 
-**This bug is open.** Nothing is lost.
-
 **How it showed.** In [the eleventh check](../eleventh-check.md)'s `pairs-in-folders`, a disk hung under a second parity and no node was lost. A synced file waited 7.0 s.
 In two runs of the twelfth the longest wait was 3.4 s.
 
 **Cause.** The client's notices show the parity being given up on the same node five times a second, in 112 views within 12 s. That these views cause the wait is a guess.
 
-**Fix.** None was tried.
+**Fix.** As for [hung-disk-gets-parity-again](hung-disk-gets-parity-again.md), which has the cost too.
 
-**Test.** `tests/defects/stalls/parity-returns-to-a-hung-disk`, an expected failure. It fails on a broken promise, or if the parity is given up more than ten times.
+**Test.** `tests/defects/stalls/parity-returns-to-a-hung-disk`. It fails on a broken promise, or if the parity is given up more than ten times.
