@@ -53,7 +53,7 @@ pub enum Grain {
 }
 
 /// When a node fetches single lines.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum LineUse {
     /// It does not.
     Never,

@@ -69,7 +69,7 @@ heuristics! {
 }
 
 /// Which heuristics are on. By default all are.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Switches {
     off: u64,
     /// When to fetch single lines.

@@ -17,7 +17,7 @@ use crate::Tally;
 const MILLISECOND: u64 = GuestTime::TICKS_PER_SECOND / 1000;
 
 /// When harts are lent.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Lending {
     /// Whole vCPUs are gathered, grouped or spread. This is for measurement.
     Never,
