@@ -7,12 +7,14 @@ mod connection;
 pub mod folder;
 mod request;
 mod session;
+mod settings;
 mod status;
 pub mod wire;
 
 pub use connection::{CallError, Connection, key_file, receive_reply};
 pub use request::{LEASE, LONGEST_PROFILE, Plan, Reply, Request};
 pub use session::{Downstream, HEARTBEAT, INPUT_WINDOW_BYTES, InputProgress, Offsets, Upstream};
+pub use settings::GuestSettings;
 pub use status::{
     Activity, Assignment, Backlog, Description, GuestState, GuestStatus, Rollback, Roster, SHUTDOWN_SKEW,
     Usage,

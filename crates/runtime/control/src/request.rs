@@ -13,7 +13,7 @@ use spanvm_membership::View;
 use spanvm_profile::Profile;
 use spanvm_units::{NodeId, ViewId};
 
-use crate::{Description, Offsets};
+use crate::{Description, GuestSettings, Offsets};
 
 /// A longer profile is taken in pieces, so a node soon stops working for a client that has gone.
 pub const LONGEST_PROFILE: Duration = Duration::from_secs(5);
@@ -40,7 +40,7 @@ pub enum Request {
     /// Everything has been sent. Once this is done, `Start` will not be refused.
     Prepare,
     /// Switches the guest on.
-    Start,
+    Start(GuestSettings),
     /// Opens the guest's only session, on the node that runs the devices in `view`. Output goes on from `wanted`.
     /// A client `claims` the streams until its first [`Progress`](crate::Downstream::Progress), and never again.
     Attach { run: RunId, view: ViewId, wanted: Offsets, client: ClientId, claims: bool },
@@ -67,7 +67,7 @@ pub enum Request {
     /// Reserves an idle node, which reads its share of a held view. Any number of [`Reply::Working`] come first.
     LoadShare { run: RunId, view: ViewId },
     /// Goes on from that view, in which the nodes that have read a share have taken their writers' places.
-    Resume { held: Arc<View>, lost: Option<NodeId> },
+    Resume { held: Arc<View>, lost: Option<NodeId>, settings: GuestSettings },
     /// The guest lives in its `snapshot`, and no view is on record beyond `last_view`. The node leaves it, if it is in it, and may take
     /// part in it again. It refuses if it knows better, since the guest may have gone on after the caller looked.
     Leave { run: RunId, snapshot: ViewId, last_view: ViewId },

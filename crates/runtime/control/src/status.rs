@@ -20,6 +20,8 @@ pub struct Description {
     pub member: Member,
     /// What it is doing.
     pub activity: Activity,
+    /// Those of its guest, or else those that its environment asks for.
+    pub settings: crate::GuestSettings,
     /// The last guest that it was told is over.
     pub ended: Option<RunId>,
     /// Whether that guest's nodes had died.

@@ -51,6 +51,7 @@ pub(crate) struct Setup {
     pub routes: HashMap<SocketAddr, SocketAddr>,
     /// Whether it was given cores of its own.
     pub is_pinned: bool,
+    pub settings: spanvm_control::GuestSettings,
     pub spill_room: SpillRoom,
 }
 
@@ -95,7 +96,7 @@ impl Guest {
         let (me, transport) = (setup.me, setup.transport.clone());
         let engine_for_disks = Arc::new(OnceLock::new());
         let traffic = Arc::new(Meter::default());
-        let switches = switches()?;
+        let spanvm_control::GuestSettings { switches, takes_census } = setup.settings;
         let (claims, claimed) = mpsc::channel();
         let (keepalive_peers, kept_alive) = mpsc::channel();
         let host = Arc::new(NodeHost {
@@ -109,7 +110,7 @@ impl Guest {
             audit: Audit::if_asked_for(&setup.folder, me.id)?,
             may_gather: std::env::var_os("SPANVM_NO_GATHER").is_none(),
             switches,
-            most_meshed: if std::env::var_os("SPANVM_CENSUS").is_some() { 0 } else { MOST_MESHED },
+            most_meshed: if takes_census { 0 } else { MOST_MESHED },
             changes: Mutex::new(0),
             changed: Condvar::new(),
             setup,
@@ -279,16 +280,6 @@ fn stop_for_spill(error: SpillError) -> ! {
     );
     crate::log::flush();
     std::process::exit(1)
-}
-
-/// The heuristics that the environment leaves on.
-fn switches() -> io::Result<Switches> {
-    let mut switches = Switches::from_environment().map_err(io::Error::other)?;
-    switches.lines = spanvm_policy::LineUse::from_environment().map_err(io::Error::other)?;
-    switches.lending =
-        std::env::var("SPANVM_LENDING").unwrap_or_default().parse().map_err(io::Error::other)?;
-    switches.shuffles = std::env::var_os("SPANVM_SHUFFLE").is_some();
-    Ok(switches)
 }
 
 fn start_disks(setup: &Setup, engine: Arc<OnceLock<Arc<Engine>>>, traffic: Arc<Meter>) -> Disks {

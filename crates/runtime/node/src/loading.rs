@@ -50,10 +50,10 @@ pub(crate) fn serve(node: &Node, client: &mut ClientStream, plan: Plan) -> Resul
     }
     node.past.handle_loading(run);
     let outcome = receive(node, client, &plan);
-    if let Ok(Some(segments)) = outcome {
+    if let Ok(Some((segments, settings))) = outcome {
         tracing::info!("run {run} starts, on {} nodes", plan.view.members.len());
         let Plan { view, board, entry, device_tree, .. } = plan;
-        node.start_guest(run, Origin::Boot(BootSpec { view, board, entry, device_tree }, segments));
+        node.start_guest(run, Origin::Boot(BootSpec { view, board, entry, device_tree }, segments), settings);
         return wire::send(client, &Reply::Done);
     }
     if let Err(error) = spanvm_disk::discard(&node.folder.0, run) {
@@ -64,7 +64,11 @@ pub(crate) fn serve(node: &Node, client: &mut ClientStream, plan: Plan) -> Resul
 }
 
 /// Returns this node's pages once it is told to start, and `None` if it has refused.
-fn receive(node: &Node, client: &mut ClientStream, plan: &Plan) -> Result<Option<Vec<Segment>>, WireError> {
+fn receive(
+    node: &Node,
+    client: &mut ClientStream,
+    plan: &Plan,
+) -> Result<Option<(Vec<Segment>, spanvm_control::GuestSettings)>, WireError> {
     let mut cargo = Cargo::new(node, plan);
     wire::send(client, &reply(cargo.as_ref().map(drop)))?;
     // After a failure the rest is read and dropped, so that the client gets as far as hearing why.
@@ -82,7 +86,7 @@ fn receive(node: &Node, client: &mut ClientStream, plan: &Plan) -> Result<Option
     wire::send(client, &reply(segments.as_ref().map(drop)))?;
     let Ok(segments) = segments else { return Ok(None) };
     match next_request(client)? {
-        Request::Start => Ok(Some(segments)),
+        Request::Start(settings) => Ok(Some((segments, settings))),
         _ => Err(WireError::Malformed),
     }
 }

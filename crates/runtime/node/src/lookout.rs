@@ -79,10 +79,10 @@ impl Lookout<'_> {
             return self.node.part(Parting::GuestEnded);
         }
         let guests = peers.into_iter().flatten().filter_map(|peer| match peer.activity {
-            Activity::Member(status) if takes_joiners(&status) => Some(status),
+            Activity::Member(status) if takes_joiners(&status) => Some((status, peer.settings)),
             _ => None,
         });
-        let Some(status) = guests.max_by_key(|status| status.roster.view) else { return };
+        let Some((status, settings)) = guests.max_by_key(|(status, _)| status.roster.view) else { return };
         if let Err(error) = loading::check_joiner(self.node, &status) {
             return self.stay_out(status.run, NodeError::Unfit(error.to_string()));
         }
@@ -94,7 +94,7 @@ impl Lookout<'_> {
                 roster.members().copied().filter(|peer| peer.address != self.node.me.address).collect();
             self.set_peers(contacts.iter().map(|contact| contact.address));
             self.contacts = contacts.iter().map(|contact| contact.id).collect();
-            self.node.start_guest(run, Origin::Join(contacts));
+            self.node.start_guest(run, Origin::Join(contacts), settings);
         }
     }
 

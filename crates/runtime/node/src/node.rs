@@ -8,7 +8,7 @@ use std::{fs, io};
 
 use parking_lot::Mutex;
 use spanvm_control::folder::{NodeFolder, save_json};
-use spanvm_control::{Activity, Backlog, Description, Usage};
+use spanvm_control::{Activity, Backlog, Description, GuestSettings, Usage};
 use spanvm_disk::RunId;
 use spanvm_membership::{Departure, Member};
 use spanvm_transport::{Keys, Transport};
@@ -46,6 +46,7 @@ pub(crate) struct Node {
 
 struct State {
     phase: Phase,
+    settings: GuestSettings,
     /// The last guest that this node was told is over, in this life or an earlier one, and whether it was lost.
     ended: Option<(RunId, bool)>,
 }
@@ -83,6 +84,7 @@ impl Node {
     pub fn start(
         me: Member,
         options: NodeOptions,
+        settings: GuestSettings,
         keys: Keys,
         listener: TcpListener,
         partings: Sender<Parting>,
@@ -93,7 +95,7 @@ impl Node {
             Transport::new(me.id, listener, &keys, move |client| requests::serve(server.wait(), client))?
                 .with_added_round_trip(options.added_round_trip);
         let folder = NodeFolder(options.state.clone());
-        let state = Mutex::new(State { phase: Phase::Idle, ended: folder.load_ended() });
+        let state = Mutex::new(State { phase: Phase::Idle, settings, ended: folder.load_ended() });
         let (transport, sessions) = (Arc::new(transport), AtomicU64::new(0));
         let node = Self {
             me,
@@ -132,12 +134,17 @@ impl Node {
     }
 
     /// Starts the guest that the node is reserved for.
-    pub fn start_guest(&self, run: RunId, origin: Origin) {
+    pub fn start_guest(&self, run: RunId, origin: Origin, settings: GuestSettings) {
+        if std::mem::replace(&mut self.state.lock().settings, settings) != settings {
+            tracing::warn!(
+                "this node takes the guest's settings in place of its environment's: {settings:?}"
+            );
+        }
         let (transport, routes) = (self.transport.clone(), self.options.routes.clone());
         let (folder, is_pinned) = (self.folder.0.clone(), !self.options.cores.is_empty());
         let me = if let Origin::Join(contacts) = &origin { self.among(contacts) } else { self.me };
         let spill_room = self.options.spill_room(me.budget_pages);
-        match Guest::start(Setup { me, transport, folder, routes, is_pinned, spill_room }, origin) {
+        match Guest::start(Setup { me, transport, folder, routes, is_pinned, settings, spill_room }, origin) {
             Ok(guest) => self.state.lock().phase = Phase::Guest(run, guest),
             Err(error) => self.part(Parting::Failed(NodeError::Host("make room for the guest", error))),
         }
@@ -192,9 +199,9 @@ impl Node {
     }
 
     pub fn describe(&self) -> Description {
-        let (phase, ended) = {
+        let (phase, settings, ended) = {
             let state = self.state.lock();
-            (state.phase.clone(), state.ended)
+            (state.phase.clone(), state.settings, state.ended)
         };
         let (activity, guest) = match phase {
             Phase::Idle => (Activity::Idle, None),
@@ -211,6 +218,7 @@ impl Node {
         Description {
             member: self.me,
             activity,
+            settings,
             ended,
             was_lost,
             past,

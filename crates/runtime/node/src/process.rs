@@ -110,6 +110,8 @@ pub enum NodeError {
     FolderReplaced(PathBuf),
     #[error("this node cannot join the guest, since {0}")]
     Unfit(String),
+    #[error("{0}")]
+    Settings(String),
     #[error("cannot run on these --cores: give some that this server has")]
     Cores,
     #[error(transparent)]
@@ -177,7 +179,8 @@ fn live(heritage: Heritage, keys: Keys, listener: TcpListener, me: Member) -> Re
 
     let (sender, partings) = mpsc::channel();
     let once = options.once;
-    let start = || Node::start(me, options, keys.clone(), listener.try_clone()?, sender);
+    let settings = spanvm_control::GuestSettings::from_environment().map_err(NodeError::Settings)?;
+    let start = || Node::start(me, options, settings, keys.clone(), listener.try_clone()?, sender);
     let node = start().map_err(|error| NodeError::Host("start the transport", error))?;
     if heritage.has_left_copy {
         node.farewell.handle_copy_wanted();

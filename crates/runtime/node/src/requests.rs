@@ -117,7 +117,7 @@ fn answer_all(node: &Node, mut client: ClientStream) -> Result<(), WireError> {
             Request::DiskExtent { .. }
             | Request::Segment { .. }
             | Request::Prepare
-            | Request::Start
+            | Request::Start(_)
             | Request::Resume { .. } => refusal("no guest is being loaded"),
         };
         wire::send(&mut client, &reply)?;

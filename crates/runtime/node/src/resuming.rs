@@ -64,12 +64,12 @@ pub(crate) fn serve(
         );
     }
     let outcome = receive(node, client, run, view);
-    let Ok(Some(origin)) = outcome else {
+    let Ok(Some((origin, settings))) = outcome else {
         node.part(Parting::NotResumed);
         return outcome.map(drop);
     };
     tracing::info!("run {run} goes on from its snapshot of view {view}");
-    node.start_guest(run, origin);
+    node.start_guest(run, origin, settings);
     wire::send(client, &Reply::Done)
 }
 
@@ -79,7 +79,7 @@ fn receive(
     client: &mut ClientStream,
     run: RunId,
     view: ViewId,
-) -> Result<Option<Origin>, WireError> {
+) -> Result<Option<(Origin, spanvm_control::GuestSettings)>, WireError> {
     let read = read_share(node, client, run, view);
     let reply = match &read {
         Ok(_) => Reply::Done,
@@ -91,8 +91,8 @@ fn receive(
     wire::send(client, &reply)?;
     let Ok((share, own)) = read else { return Ok(None) };
     match loading::next_request(client)? {
-        Request::Resume { held, lost } if can_go_on(node, &own, &held, lost) => {
-            Ok(Some(Origin::Snapshot { share, held, lost }))
+        Request::Resume { held, lost, settings } if can_go_on(node, &own, &held, lost) => {
+            Ok(Some((Origin::Snapshot { share, held, lost }, settings)))
         }
         _ => Err(WireError::Malformed),
     }

@@ -132,7 +132,8 @@ impl Launch {
 impl Loaded {
     pub fn start(self, state: &StateFolder) -> Result<(), Error> {
         state.enter_stage(Stage::Started)?;
-        let started = try_fan_out(self.0, |recruit| recruit.start(&Request::Start));
+        let request = Request::Start(self.0[0].settings);
+        let started = try_fan_out(self.0, |recruit| recruit.start(&request));
         started.map(drop).map_err(|error| Error::CalledOff(error.to_string()))
     }
 }

@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use spanvm_control::wire::{self, WireError};
-use spanvm_control::{Activity, CallError, Connection, LEASE, Reply, Request, receive_reply};
+use spanvm_control::{
+    Activity, CallError, Connection, Description, GuestSettings, LEASE, Reply, Request, receive_reply,
+};
 use spanvm_membership::Member;
 use spanvm_transport::{ClientReader, ClientWriter, ConnectionError, Keys};
 
@@ -31,6 +33,8 @@ const MOST_MISSED_CALLS: u32 = 2;
 /// Dropping it frees the node, unless its guest has started.
 pub(crate) struct Recruit {
     pub member: Member,
+    /// What its environment asks for.
+    pub settings: GuestSettings,
     reader: ClientReader,
     writer: Arc<Mutex<ClientWriter>>,
     patience: Duration,
@@ -48,8 +52,7 @@ impl Recruit {
             match answer {
                 Ok((node, connection)) if matches!(node.activity, Activity::Idle) => {
                     let called = (!run.is_local()).then(|| (address, keys.clone()));
-                    return Self::new(node.member, connection, patience, called)
-                        .map_err(Error::node(address));
+                    return Self::new(&node, connection, patience, called).map_err(Error::node(address));
                 }
                 Ok(_) if may_pass => {}
                 Ok((node, _)) if matches!(node.activity, Activity::Loading(_)) && limit == STARTING_TIME => {
@@ -70,7 +73,7 @@ impl Recruit {
     }
 
     fn new(
-        member: Member,
+        node: &Description,
         connection: Connection,
         patience: Duration,
         called: Option<(SocketAddr, Keys)>,
@@ -80,7 +83,7 @@ impl Recruit {
         let writer = Arc::new(Mutex::new(writer));
         let (weak_writer, socket) = (Arc::downgrade(&writer), Arc::downgrade(reader.socket()));
         thread::spawn(move || keep_in_touch(&weak_writer, &socket, called));
-        Ok(Self { member, reader, writer, patience })
+        Ok(Self { member: node.member, settings: node.settings, reader, writer, patience })
     }
 
     /// Sends a request that has no reply.

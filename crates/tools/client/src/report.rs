@@ -461,6 +461,7 @@ mod tests {
             let node = Description {
                 member,
                 activity,
+                settings: Default::default(),
                 ended: None,
                 was_lost: false,
                 past: Vec::new(),

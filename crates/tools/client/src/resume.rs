@@ -134,7 +134,7 @@ fn restore(state: &StateFolder, run: &Run, nodes: &mut LocalNodes, snapshot: &Sn
     state.save_run(&Run { stage: Stage::Started, version: VERSION, ..run.clone() })?;
     events::record(state, &Event::Resumed);
     // A node that fails from here on is the guest's affair: it is a member that has gone silent.
-    let request = Request::Resume { held, lost };
+    let request = Request::Resume { held, lost, settings: recruits[0].settings };
     fan_out(recruits, |recruit| drop(recruit.start(&request)));
     // A node whose share was of no use joins by itself. A folder that is gone needs a new one in its place.
     if let (Nodes::Local(settings), true) = (&run.nodes, lost.is_some() && useless.is_empty()) {
