@@ -281,11 +281,13 @@ impl RunOptions {
             summary: self.summary.as_deref().map(resolved).transpose()?,
             given,
             sources,
+            inputs: self.request.input_places()?,
             shares: self.request.share_places()?,
             temporary: self.state.is_none(),
             is_lost: false,
             is_proven_over: false,
             last_view: None,
+            halted_view: None,
             is_witnessed: true,
         })
     }

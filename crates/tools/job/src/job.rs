@@ -29,8 +29,8 @@ use crate::{
     Destination, JobError, OWN_ERROR, Phase, Remark, Request, Results, Stream, if_present, printable,
 };
 
-const REQUEST_FILE: &str = "request";
-const PROGRESS_FILE: &str = "progress";
+pub(crate) const REQUEST_FILE: &str = "request";
+pub(crate) const PROGRESS_FILE: &str = "progress";
 const STDIN_FILE: &str = "stdin";
 /// Exists once a result has been left out or renamed, so that no later client takes the job for a success.
 const UNDELIVERED_FILE: &str = "undelivered";

@@ -10,7 +10,7 @@ use std::time::UNIX_EPOCH;
 use spanvm_acceptance::{Sandbox, repository};
 
 use crate::cluster::Cluster;
-use crate::{LIMIT, assert_progress_is_whole, protected_on, read, refused, spanvm, succeed};
+use crate::{LIMIT, assert_progress_is_whole, exits, protected_on, read, refused, spanvm, succeed};
 
 /// The fixture's guests write so many blocks of their disks.
 const BLOCKS: usize = 4;
@@ -130,6 +130,21 @@ fn root_disk_with_no_journal_gives_its_files_but_is_not_called_whole() {
         refused(sandbox, sandbox.spanvm("cp").args(["out", "saved"]), "no journal");
         assert_eq!(read(sandbox, "saved/numbers"), String::from_iter((1..=3000).map(|n| format!("{n}\n"))));
         succeed(sandbox, &mut sandbox.spanvm("rm"));
+    });
+}
+
+#[test]
+fn root_disk_with_no_journal_is_whole_once_the_guest_has_told_of_its_results() {
+    open_each("kept", |sandbox| {
+        let path = sandbox.path("state/streams/job/progress");
+        let mut progress = fs::read(&path).unwrap();
+        // It ends with `has_unsent_results`.
+        *progress.last_mut().unwrap() = 1;
+        fs::write(path, progress).unwrap();
+        succeed(sandbox, sandbox.spanvm("cp").args(["out", "saved"]));
+        assert_eq!(read(sandbox, "saved/numbers").lines().count(), 3000);
+        let finished = exits(sandbox, sandbox.spanvm("cp").args(["--stale", "out", "unproven"]), 125);
+        assert!(finished.stderr.contains("no journal"), "{finished}");
     });
 }
 

@@ -240,18 +240,18 @@ impl HomeStore {
 
 /// Snapshots, which are of a view in which nothing has happened.
 impl HomeStore {
-    /// Copies out some rows of a column, from `first_row` on.
-    pub fn excerpt(&self, holding: Holding, first_row: usize) -> Excerpt {
+    /// Copies out some rows of a column, from `first_row` on, unless it is a second parity that its disk has lost.
+    pub fn excerpt(&self, holding: Holding, first_row: usize) -> Option<Excerpt> {
         let column = match holding {
             Holding::Slab(slab) => self.store.slabs.get(&slab),
             Holding::Parity(stripe) => match self.parities.sums.get(&stripe) {
                 Some(Sum { logged: Some(logged), .. }) => {
-                    return Excerpt::of_logged(holding, logged, first_row, &self.pool);
+                    return Excerpt::of_logged(holding, logged, first_row);
                 }
                 sum => sum.map(|sum| &sum.column),
             },
         };
-        Excerpt::of(holding, column.unwrap_or(&Column::default()), first_row)
+        Some(Excerpt::of(holding, column.unwrap_or(&Column::default()), first_row))
     }
 
     /// Makes blank parities for the excerpts of a held view.
