@@ -2,7 +2,7 @@
 //!
 //! A block and its checksum are in two files, so a loss of power can leave the old one of either with the new one
 //! of the other. So a change takes three syncs, in this order: its intent, its data, and its checksums with the stamp.
-//! A block that matches neither the table nor the intent is damaged.
+//! A block that matches neither the table nor the intent is damaged. So is one whose checksum the [`Ledger`] does not know.
 
 use std::io;
 use std::ops::Range;
@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::Stamp;
 use crate::intent::Intent;
 use crate::layout::at;
+use crate::ledger::{Ledger, SECTOR_SPAN_BYTES, SUMS_PER_SECTOR, Totals, sectors_of};
 use crate::paced_file::{Access, PacedFile};
 use crate::pulse::Pulse;
 use crate::sparse::BLOCK_BYTES;
@@ -27,6 +28,7 @@ const INTENT_PREFIX_BYTES: usize = 8;
 /// Far more than the largest change needs.
 const MAX_INTENT_BYTES: usize = 64 << 20;
 const SUM_BYTES: u64 = 4;
+const SECTOR_BYTES: u64 = SUMS_PER_SECTOR as u64 * SUM_BYTES;
 
 pub(crate) type Sum = [u8; SUM_BYTES as usize];
 
@@ -63,6 +65,8 @@ pub(crate) struct Checksums {
     written: Option<Stamp>,
     /// Where the intent is.
     end_of_table: u64,
+    /// What the table should hold, if this is its writer.
+    ledger: Option<Ledger>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -71,6 +75,8 @@ struct Header {
     /// The CRC of an intent whose data may be yet to reach the disk. The header can get there before that intent does.
     under_way: Option<u32>,
     digest: Digest,
+    /// Those of the table at the last sync. Formats 1 and 2 have none.
+    totals: Option<Totals>,
 }
 
 /// The stamp in a file of checksums, unless its header is damaged.
@@ -84,8 +90,9 @@ impl Checksums {
     pub fn open(path: PathBuf, disk_bytes: u64, access: Access, pulse: Pulse) -> io::Result<Self> {
         let end_of_table = end_in_table(disk_bytes);
         let file = PacedFile::open(path, end_of_table, access, pulse)?;
-        let mut sums = Self { file, header: Header::default(), written: None, end_of_table };
+        let mut sums = Self { file, header: Header::default(), written: None, end_of_table, ledger: None };
         if access == Access::Create {
+            sums.keep_ledger(Ledger::default());
             sums.write_header()?;
         } else {
             let mut sector = [0; HEADER_BYTES];
@@ -115,19 +122,60 @@ impl Checksums {
         self.header.digest
     }
 
-    pub fn read(&self, range: &Range<u64>) -> io::Result<Vec<Sum>> {
-        let start = end_in_table(range.start);
-        let mut sums = vec![Sum::default(); ((end_in_table(range.end) - start) / SUM_BYTES) as usize];
-        self.file.read(start, sums.as_flattened_mut())?;
-        self.check_header().map(|()| sums)
+    /// Must come before the first write to a file that was not made here.
+    pub fn keep_ledger(&mut self, ledger: Ledger) {
+        self.ledger = Some(ledger);
     }
 
+    pub fn stored_totals(&self) -> Option<Totals> {
+        self.header.totals
+    }
+
+    pub fn sector_count(&self) -> u64 {
+        (self.end_of_table - TABLE_OFFSET).div_ceil(SECTOR_BYTES)
+    }
+
+    /// The table's sectors with their numbers, but for holes.
+    pub fn sectors(&self) -> impl Iterator<Item = (u64, io::Result<Vec<Sum>>)> {
+        let next = |from| self.next_sector(from).unwrap_or(Some(from)).filter(|&it| it < self.sector_count());
+        std::iter::successors(next(0), move |last| next(last + 1))
+            .map(|sector| (sector, self.read_sectors(sector..sector + 1)))
+    }
+
+    pub fn read(&self, range: &Range<u64>) -> io::Result<Vec<Sum>> {
+        let count = (range.end - range.start).div_ceil(BLOCK_BYTES) as usize;
+        Ok(self.read_screened(sectors_of(range))?[place_in_sector(range.start)..][..count].to_vec())
+    }
+
+    /// Writes whole sectors, so that the ledger never vouches for a checksum that was lost beside these.
     pub fn write(&mut self, offset: u64, sums: &[Sum]) -> io::Result<()> {
-        self.file.write(end_in_table(offset), sums.as_flattened())
+        let sectors = sectors_of(&(offset..offset + sums.len() as u64 * BLOCK_BYTES));
+        let mut whole = self.read_screened(sectors.clone())?;
+        whole[place_in_sector(offset)..][..sums.len()].copy_from_slice(sums);
+        let outcome = self.file.write(start_of(sectors.start), whole.as_flattened());
+        for (sector, sums) in sectors.zip(whole.chunks(SUMS_PER_SECTOR)) {
+            if outcome.is_ok() || self.read_sectors(sector..sector + 1).is_ok_and(|found| found == sums) {
+                self.ledger().note(sector, sums);
+            }
+        }
+        outcome
     }
 
     pub fn zero(&mut self, range: &Range<u64>) -> io::Result<()> {
-        self.file.zero(end_in_table(range.start)..end_in_table(range.end))
+        let start = range.start.next_multiple_of(SECTOR_SPAN_BYTES).min(range.end);
+        let end = (range.end - range.end % SECTOR_SPAN_BYTES).max(start);
+        if start < end {
+            self.file.zero(end_in_table(start)..end_in_table(end))?;
+            let written = Vec::from_iter(self.ledger().written(sectors_of(&(start..end))));
+            written.into_iter().for_each(|sector| self.ledger().note(sector, &[]));
+        }
+        for edge in [range.start..start, end..range.end].into_iter().filter(|edge| !edge.is_empty()) {
+            let sums = self.read(&edge)?;
+            if sums.iter().any(|&sum| sum != Sum::default()) {
+                self.write(edge.start, &vec![Sum::default(); sums.len()])?;
+            }
+        }
+        Ok(())
     }
 
     /// The first block in a range that should not be all zeros.
@@ -135,9 +183,10 @@ impl Checksums {
         const STRIDE_BYTES: u64 = 1024 * BLOCK_BYTES;
         let mut from = range.start;
         while from < range.end
-            && let Some(found) = self.file.next_data(end_in_table(from))?.filter(|&at| at < self.end_of_table)
+            && let Some(sector) = self.next_sector(from / SECTOR_SPAN_BYTES)?
+            && sector < sectors_of(&range).end
         {
-            let start = ((found - TABLE_OFFSET) / SUM_BYTES * BLOCK_BYTES).min(range.end);
+            let start = from.max(sector * SECTOR_SPAN_BYTES);
             from = range.end.min(start + STRIDE_BYTES);
             if let Some(index) = self.read(&(start..from))?.iter().position(|&sum| sum != Sum::default()) {
                 return Ok(Some(start + index as u64 * BLOCK_BYTES));
@@ -146,9 +195,37 @@ impl Checksums {
         self.check_header().map(|()| None)
     }
 
+    /// Skips the file's holes, but not one where the ledger says that there should be checksums.
+    fn next_sector(&self, from: u64) -> io::Result<Option<u64>> {
+        let found = self.file.next_data(start_of(from))?.map(|at| (at - TABLE_OFFSET) / SECTOR_BYTES);
+        let hole = from..found.unwrap_or(u64::MAX);
+        Ok(self.ledger.as_ref().and_then(|ledger| ledger.written(hole).next()).or(found))
+    }
+
+    fn read_sectors(&self, sectors: Range<u64>) -> io::Result<Vec<Sum>> {
+        let (start, end) = (start_of(sectors.start), start_of(sectors.end).min(self.end_of_table));
+        let mut sums = vec![Sum::default(); ((end - start) / SUM_BYTES) as usize];
+        self.file.read(start, sums.as_flattened_mut()).map(|()| sums)
+    }
+
+    fn read_screened(&self, sectors: Range<u64>) -> io::Result<Vec<Sum>> {
+        let mut sums = self.read_sectors(sectors.clone())?;
+        if let Some(ledger) = &self.ledger {
+            sectors
+                .zip(sums.chunks_mut(SUMS_PER_SECTOR))
+                .for_each(|(sector, sums)| ledger.screen(sector, sums));
+        }
+        self.check_header().map(|()| sums)
+    }
+
+    fn ledger(&mut self) -> &mut Ledger {
+        self.ledger.as_mut().expect("a writer has a ledger")
+    }
+
     /// Must succeed before the change is begun, and only after the last one has been synced.
     pub fn write_intent(&mut self, intent: &Intent) -> io::Result<()> {
-        let body = postcard::to_stdvec(intent).expect("an intent is plain data");
+        let totals_beside = self.ledger().totals_beside(intent.ranges());
+        let body = postcard::to_stdvec(&(intent, totals_beside)).expect("an intent is plain data");
         let crc = crc32fast::hash(&body);
         let prefix = [body.len() as u32, crc].map(u32::to_le_bytes);
         self.file.grow_beyond(self.end_of_table + (INTENT_PREFIX_BYTES + body.len()) as u64)?;
@@ -166,8 +243,9 @@ impl Checksums {
             let [bytes, crc] = prefix.map(u32::from_le_bytes);
             let mut body = vec![0; MAX_INTENT_BYTES.min(bytes as usize)];
             self.file.read(self.end_of_table + INTENT_PREFIX_BYTES as u64, &mut body).ok()?;
-            let mut intent: Intent =
-                postcard::from_bytes(&body).ok().filter(|_| crc == crc32fast::hash(&body))?;
+            let (mut intent, rest): (Intent, _) =
+                postcard::take_from_bytes(&body).ok().filter(|_| crc == crc32fast::hash(&body))?;
+            intent.totals_beside = postcard::from_bytes(rest).ok();
             intent.is_carried_out = self.header.under_way != Some(crc);
             Some(intent)
         };
@@ -176,11 +254,13 @@ impl Checksums {
 
     /// Only after the image is synced. The stamp never goes back, although a resumed node begins with none.
     pub fn sync(&mut self, stamp: Option<Stamp>) -> io::Result<()> {
-        if self.header.under_way.take().is_none() && stamp.is_none() {
+        let totals = Some(self.ledger().totals());
+        if self.header.under_way.take().is_none() && stamp.is_none() && self.header.totals == totals {
             return self.file.sync();
         }
+        let stored = std::mem::replace(&mut self.header.totals, totals);
         self.header.stamp = self.header.stamp.merge(stamp.unwrap_or_default());
-        self.write_header()?;
+        self.write_header().inspect_err(|_| self.header.totals = stored)?;
         self.file.sync()
     }
 
@@ -208,7 +288,7 @@ impl Header {
     fn decode(sector: &[u8; HEADER_BYTES]) -> Option<Self> {
         let (sum, body) = sector.split_at(size_of::<Sum>());
         // The oldest builds list ranges after the stamp, and those do not parse.
-        let oldest = |stamp| Self { stamp, under_way: None, digest: Digest::Crc32 };
+        let oldest = |stamp| Self { stamp, under_way: None, digest: Digest::Crc32, totals: None };
         let parse = || postcard::from_bytes(body).or_else(|_| postcard::from_bytes(body).map(oldest)).ok();
         (sum == crc32fast::hash(body).to_le_bytes()).then(parse)?
     }
@@ -219,9 +299,25 @@ fn end_in_table(bytes: u64) -> u64 {
     TABLE_OFFSET + bytes.div_ceil(BLOCK_BYTES) * SUM_BYTES
 }
 
+fn start_of(sector: u64) -> u64 {
+    TABLE_OFFSET + sector * SECTOR_BYTES
+}
+
+fn place_in_sector(offset: u64) -> usize {
+    (offset % SECTOR_SPAN_BYTES / BLOCK_BYTES) as usize
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn longest_header_fits_in_its_sector() {
+        let last = crate::FlushNumber { view: spanvm_units::ViewId(!0), count: !0 };
+        let (stamp, totals) = (Stamp { synced: last, confirmed: last }, Some([!0; _]));
+        let header = Header { stamp, under_way: Some(!0), digest: Digest::Xxh3, totals };
+        assert_eq!(Header::decode(&header.encode()).unwrap().totals, totals);
+    }
 
     #[test]
     fn header_of_an_older_build_keeps_its_crcs() {

@@ -36,6 +36,9 @@ pub enum Error {
         /// How many.
         blocks: usize,
     },
+    /// A copy's checksums are not those that its last writer left, so it cannot be written again.
+    #[error("the host's disk has lost a write to its copy of the disks")]
+    LostWrite,
     /// Nothing rules out that the guest has gone on without the copies that were found.
     #[error(
         "the copy that was found is not proven to be the newest: {0}; bring more of the run's nodes or folders back"

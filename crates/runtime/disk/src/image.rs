@@ -10,8 +10,10 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
+use crate::audit::Audit;
 use crate::checksums::{Checksums, Sum};
 use crate::intent::Intent;
+use crate::ledger::{SECTOR_SPAN_BYTES, term};
 use crate::paced_file::{Access, PacedFile};
 use crate::pulse::Pulse;
 use crate::sparse::{BLOCK_BYTES, CHUNK_BYTES, non_zero_extents};
@@ -24,7 +26,7 @@ const BLOCK: usize = BLOCK_BYTES as usize;
 pub enum Piece {
     /// Blocks that match their checksums, or the intent of the last change.
     Sound(Extent),
-    /// A block that does not.
+    /// A block that does not, or whose checksum may be an old one.
     Damaged(Extent),
 }
 
@@ -49,7 +51,11 @@ impl Image {
         let data =
             PacedFile::open(layout::image_path(copy, disk), bytes, access, pulse.clone())?.exactly(bytes)?;
         let sums = Checksums::open(layout::sums_path(copy, disk), bytes, access, pulse.clone())?;
-        Ok(Self { disk, bytes, data, sums })
+        let mut image = Self { disk, bytes, data, sums };
+        if access == Access::Write {
+            image.sums.keep_ledger(Audit::of(&image, || io::Result::Ok(()))?.into_ledger()?);
+        }
+        Ok(image)
     }
 
     pub fn files(&mut self) -> [&mut PacedFile; 2] {
@@ -126,9 +132,29 @@ impl Image {
         self.sums.sync(stamp)
     }
 
-    /// The intent of the last change.
-    pub fn intent(&self) -> Intent {
-        self.sums.read_intent()
+    pub fn sums(&self) -> &Checksums {
+        &self.sums
+    }
+
+    /// For each block under a sector of the table, how the sector's digest would differ with the block's own checksum.
+    /// `None` if that cannot be read, or if a block of the last change is damaged, whose checksum may not have been synced.
+    pub fn differences(&self, sector: u64, intent: &Intent) -> Option<Vec<u64>> {
+        let range = sector * SECTOR_SPAN_BYTES..self.bytes.min((sector + 1) * SECTOR_SPAN_BYTES);
+        let (sums, digest) = (self.sums.read(&range).ok()?, self.sums.digest());
+        let is_hole = self.data.next_data(range.start).ok()?.is_none_or(|start| start >= range.end);
+        if is_hole && sums.iter().all(|&sum| sum == Sum::default()) {
+            return Some(Vec::new());
+        }
+        let mut blocks = vec![0; (range.end - range.start) as usize];
+        self.data.read(range.start, &mut blocks).ok()?;
+        let all = range.step_by(BLOCK).zip(blocks.chunks_mut(BLOCK)).zip(sums);
+        all.filter(|((_, block), sum)| digest.sum_of(block) != *sum)
+            .map(|((offset, block), sum)| {
+                let is_known = intent.settle(offset, block, digest) || !intent.has_block_at(offset);
+                let number = offset / BLOCK_BYTES;
+                is_known.then(|| term(number, sum) ^ term(number, digest.sum_of(block)))
+            })
+            .collect()
     }
 
     /// Skips holes, but not one where a checksum says that there should be data.
@@ -144,9 +170,11 @@ impl Image {
 
     /// The pieces of the first chunk that has data, from a block on, and where that chunk ends.
     ///
-    /// A block counts as damaged if it or its checksum cannot be read.
-    pub fn next_pieces(&self, from: u64, intent: &Intent) -> Option<(Vec<Piece>, u64)> {
-        let start = self.next_data(from).unwrap_or(Some(from)).filter(|&start| start < self.bytes)?;
+    /// A block counts as damaged if it or its checksum cannot be read, or if the audit doubts it.
+    pub fn next_pieces(&self, from: u64, audit: &Audit) -> Option<(Vec<Piece>, u64)> {
+        let data = self.next_data(from).unwrap_or(Some(from));
+        let start =
+            data.into_iter().chain(audit.next_doubt(from)).min().filter(|&start| start < self.bytes)?;
         let mut chunk = vec![0; CHUNK_BYTES.min(self.bytes - start) as usize];
         let matches = match self.read_and_compare(start, &mut chunk) {
             Ok(matches) => Vec::from_iter(matches.into_iter().map(Some)),
@@ -157,7 +185,9 @@ impl Image {
         };
         let mut pieces = Vec::new();
         for ((offset, block), matches) in (start..).step_by(BLOCK).zip(chunk.chunks_mut(BLOCK)).zip(matches) {
-            if !matches.is_some_and(|matches| matches || intent.settle(offset, block, self.sums.digest())) {
+            let is_doubted = audit.next_doubt(offset) == Some(offset);
+            let is_sound = |matches| matches || audit.intent.settle(offset, block, self.sums.digest());
+            if !matches.is_some_and(is_sound) || is_doubted {
                 pieces.push(Piece::Damaged(Extent { offset, data: block.to_vec() }));
                 block.fill(0);
             }

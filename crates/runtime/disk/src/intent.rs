@@ -10,6 +10,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::checksums::{Digest, Sum};
+use crate::ledger::Totals;
+use crate::sparse::BLOCK_BYTES;
 
 const SECTOR_BYTES: usize = 512;
 
@@ -22,6 +24,9 @@ pub(crate) struct Intent {
     blocks: BTreeMap<u64, Vec<Version>>,
     /// Whole blocks that are zeroed. They may be gigabytes, so their old versions are not read.
     holes: Vec<Range<u64>>,
+    /// The totals of the table's sectors that the change leaves alone. They are stored after the rest, except in formats 1 and 2.
+    #[serde(skip)]
+    pub totals_beside: Option<Totals>,
     /// Whether the change's data is known to be durable, so that only the last versions can be right.
     #[serde(skip)]
     pub is_carried_out: bool,
@@ -37,6 +42,15 @@ impl Intent {
             versions.push(vec![Sum::default(); versions[0].len()]);
         }
         self.holes.push(hole);
+    }
+
+    /// The parts of the disk that are changed.
+    pub fn ranges(&self) -> impl Iterator<Item = Range<u64>> {
+        self.blocks.keys().map(|&offset| offset..offset + BLOCK_BYTES).chain(self.holes.iter().cloned())
+    }
+
+    pub fn has_block_at(&self, offset: u64) -> bool {
+        self.blocks.contains_key(&offset)
     }
 
     pub fn has_hole_at(&self, offset: u64) -> bool {

@@ -12,6 +12,7 @@
 //! | When it has stopped | The client gathers the nodes' [`Holdings`], and has [`recover_from`] feed an [`Export`]. [`discard`] frees them. |
 //! | With only the folders left | [`recover`] does the same. |
 
+mod audit;
 mod catalog;
 mod checksums;
 mod cursor;
@@ -26,6 +27,7 @@ mod image;
 mod intent;
 mod keeper;
 mod layout;
+mod ledger;
 mod manifest;
 mod message;
 mod paced_file;

@@ -10,6 +10,7 @@ use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 
+use crate::audit::Audit;
 use crate::image::Image;
 use crate::paced_file::Access;
 use crate::pulse::Pulse;
@@ -59,10 +60,10 @@ impl Source for PathBuf {
         let disk = seal.catalog.position(serial).ok_or_else(|| Error::NoCopy(serial.to_owned()))?;
         let (copy, bytes) = (layout::copy_path(self, seal), seal.catalog.disks[disk].bytes);
         let image = Image::open(&copy, disk, bytes, Access::Read, &Pulse::new()).map_err(Error::Copy)?;
-        let intent = image.intent();
+        let audit = Audit::of(&image, || sink(Piece::Sound(Extent { offset: 0, data: Vec::new() })))?;
         let mut from = range.start - range.start % BLOCK_BYTES;
         while from < range.end.min(bytes)
-            && let Some((pieces, end)) = image.next_pieces(from, &intent)
+            && let Some((pieces, end)) = image.next_pieces(from, &audit)
         {
             if pieces.is_empty() {
                 sink(Piece::Sound(Extent { offset: end, data: Vec::new() }))?;

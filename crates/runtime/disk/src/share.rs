@@ -274,7 +274,7 @@ pub fn adopt_copy(folder: &Path, seal: &Seal, me: NodeId) -> Result<(), Error> {
         layout::sync_parent(&layout::seal_path(&new))?;
         seal.store(&layout::seal_path(&new))
     };
-    link().map_err(Error::on("use", &old))
+    link().map_err(|error: io::Error| error.downcast().unwrap_or_else(Error::on("use", &old)))
 }
 
 pub(crate) fn remove_share(folder: &Path, run: RunId) -> io::Result<()> {
