@@ -85,9 +85,12 @@ fn receive(
     let read = read_share(node, client, run, view);
     let reply = match &read {
         Ok(_) => Reply::Done,
-        Err(error @ (ResumeError::AnotherShare | ResumeError::Record(_) | ResumeError::Share(_))) => {
-            Reply::Damaged(error.to_string())
-        }
+        Err(
+            error @ (ResumeError::AnotherShare
+            | ResumeError::Record(_)
+            | ResumeError::Share(_)
+            | ResumeError::Disk(spanvm_disk::Error::LostWrite)),
+        ) => Reply::Damaged(error.to_string()),
         Err(error) => refusal(error),
     };
     wire::send(client, &reply)?;
