@@ -65,7 +65,10 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [lone-threads](lone-threads.md) | Where a lone thread spends its time, and fetching what an array of pointers leads to. |
 | [remote-runahead](remote-runahead.md) | Finding a gathered thread's lines on the other nodes' cores. |
 | [chunks](chunks.md) | Shared tables on every node's cores, by chunks that commit by value. |
-| [assemblers-on-chunks](assemblers-on-chunks.md) | What made chunks twice as fast, and where they are on. |
+| [assemblers-on-chunks](assemblers-on-chunks.md) | What made chunks twice as fast, and why they stay off. |
+| [refused-work](refused-work.md) | Speed work that was reverted, and which entries describe it. |
+| [lending](lending.md) | Keeping the kernel on one node, which lends harts to the rest. |
+| [one-placement](one-placement.md) | One node places the vCPUs, and a refusal undoes its epoch. |
 | [tighter-hub](tighter-hub.md) | Why abyss is slow on ten nodes, a cure that still spills at times, and where idba spends its time. |
 | [split-lines](split-lines.md) | A writer for each word of a line that is shared falsely. |
 | [first-touch](first-touch.md) | What a blank page costs, and leases that let a node skip clearing it. |
@@ -106,7 +109,8 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [undo-room](undo-room.md) | A store across two pages that could starve. |
 | [placement](placement.md) | Where slabs and parity go. |
 | [rebuild](rebuild.md) | One mechanism for rebuilding, moving and reseeding. |
-| [second-parity](second-parity.md) | Surviving any two losses, and why that is not the default. |
+| [second-parity](second-parity.md) | Surviving any two losses. |
+| [the-margin](the-margin.md) | Why no plan lowers a guest's protection. |
 | [views-and-the-log](views-and-the-log.md) | Agreeing on commits and views, with Raft. |
 | [failure-detection](failure-detection.md) | Telling a crash from a cut. |
 | [progress](progress.md) | Nodes that send heartbeats while the guest stands still. |
@@ -168,6 +172,8 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [linux-image](linux-image.md) | Building a stock Debian guest without root. |
 | [own-programs](own-programs.md) | Programs for x86-64, packages' scripts, and a sysroot. |
 | [x86-emulators](x86-emulators.md) | Why x86-64 programs run on QEMU, although box64 is faster. |
+| [closed-pipes](closed-pipes.md) | When a closed pipe counts as an end. |
+| [one-root](one-root.md) | One root for a container, and no shell before a job's program. |
 | [containers-and-images](containers-and-images.md) | Who reads a container's file, and where an image's build spends its time. |
 | [toy-guest](toy-guest.md) | A small kernel for more vCPUs than cores. |
 
@@ -182,6 +188,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [exhaustive-checks](exhaustive-checks.md) | Visiting every state of the protocols. |
 | [interleavings](interleavings.md) | Checking the code in which threads meet. |
 | [checking-lines](checking-lines.md) | Auditing lines beside pages, and a stall that their checks found. |
+| [searching-the-proof](searching-the-proof.md) | Searching the proof that a copy is the newest. |
 | [checking-chunks](checking-chunks.md) | Replaying every chunk that commits, and racing them on real nodes. |
 | [fuzzing](fuzzing.md) | Everything that reads input. |
 | [reach](reach.md) | Showing that the fault tests reach what they claim to. |

@@ -3,7 +3,7 @@
 **The problem.** [Chunks](chunks.md) were right, and gained nothing from start to end. A timeline showed why: the vCPUs were gathered for most of idba's run,
 and where they did run chunks they reached half of the prototype's speed.
 
-**The choice.** Chunks are on where there is a hub, and only for vCPUs that already fetch lines. Steering chooses between them and gathering, phase by phase, because neither wins everywhere.
+**The choice,** [since reverted](refused-work.md). Chunks are on where there is a hub, and only for vCPUs that already fetch lines. Steering chooses between them and gathering, phase by phase, because neither wins everywhere.
 With no hub they stay off: the counter's times below are too scattered to show a gain, and their TLBs slow a node of over 32 vCPUs. The full size has no hub.
 
 ## Two rules that hid the gain

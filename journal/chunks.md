@@ -5,7 +5,7 @@ lines, and an assembler takes a lock or adds to a counter at every insertion, so
 
 **The choice.** Spread vCPUs leave shared lines at their homes, run chunks on copies, and have the homes check and apply each
 chunk. [The architecture](../docs/architecture.md#chunks) has the rules, and [checking-chunks](checking-chunks.md) the checks.
-It is the default where there is a hub. This entry has the design and its first timings. [The assemblers on chunks](assemblers-on-chunks.md) has what followed.
+It is off by default: see [refused-work](refused-work.md). This entry has the design and its first timings. [The assemblers on chunks](assemblers-on-chunks.md) has what followed.
 
 ## From start to end
 

@@ -1,6 +1,6 @@
 # Bugs
 
-Each account says how the bug showed, its cause, its fix, its test and what the fix cost. The open ones are the [known issues](../../docs/known-issues.md).
+Each account says how the bug showed, its cause, its fix, its test and what the fix cost. The open ones are the [known issues](../../README.md#known-issues).
 
 These are seconds of `idba_ud` on H. pylori, on ten nodes, in alternate runs of `648de4d` and of four stages of the fixes. Every run's contigs passed the benchmark's check. Only the cells of one row can be compared.
 
@@ -37,13 +37,11 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | | | |
 |---|---|---|
 | [completed-write-lost](completed-write-lost.md) | Completed disk writes were gone after a power cut | mended |
-| [backup-of-everything](backup-of-everything.md) | A backup of everything that is left of a run passes for the newest | **open** |
-| [damaged-spill-in-a-rebuild](damaged-spill-in-a-rebuild.md) | A spill file that is overwritten during a rebuild loses the guest | mended |
 | [backup-of-everything](backup-of-everything.md) | A backup of everything that is left of a run passed for the newest | mended |
 | [full-only-at-sync](full-only-at-sync.md) | A disk that was full only at the sync halted the guest | mended |
 | [removed-folders-lose-the-disk](removed-folders-lose-the-disk.md) | Removing the replicas' whole folders lost the disks | mended |
 | [shutdown-signals-the-job](shutdown-signals-the-job.md) | A client that was shut down with the rack ended the job | mended |
-| [damaged-spill-in-a-rebuild](damaged-spill-in-a-rebuild.md) | A spill file that is overwritten during a rebuild loses the guest | **open** |
+| [damaged-spill-in-a-rebuild](damaged-spill-in-a-rebuild.md) | A spill file that is overwritten during a rebuild loses the guest | **open** among three or four nodes |
 | [damaged-spill-then-one-loss](damaged-spill-then-one-loss.md) | Damage lay unread in a spill file, and the next loss ended the guest | mended |
 | [declined-replica-never-moves](declined-replica-never-moves.md) | Protection never returned after a node had no room for a replica | mended |
 | [disk-fills-before-its-claim](disk-fills-before-its-claim.md) | A disk that fills just before a failover loses the guest | mended |
@@ -258,6 +256,150 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [writers-stall-the-guest](writers-stall-the-guest.md) | Threads that wrote much stopped everything else, with no fault at all | mended |
 | [writes-wait-behind-a-fill](writes-wait-behind-a-fill.md) | A synced write waited behind the filling of a new replica | mended |
 
+## Found at f15e914, and in its fixes
+
+| | | |
+|---|---|---|
+| [added-folder-fails-the-build](added-folder-fails-the-build.md) | A read-only `--add` folder failed the build | mended |
+| [apptainer-script-leaves-a-wrong-pwd](apptainer-script-leaves-a-wrong-pwd.md) | An Apptainer script's `cd` left a wrong `PWD` | mended |
+| [attach-misses-a-lost-result](attach-misses-a-lost-result.md) | `attach` missed a result that had been lost | mended |
+| [backup-one-write-behind-passes](backup-one-write-behind-passes.md) | A backup that was one write behind passed for the newest | mended |
+| [bad-sectors-defeat-recovery](bad-sectors-defeat-recovery.md) | One unreadable block in each replica defeated recovery | mended |
+| [callers-retry-in-step](callers-retry-in-step.md) | Many callers of a small server wait for minutes | **open** |
+| [chroot-as-a-user-lacks-the-emulator](chroot-as-a-user-lacks-the-emulator.md) | `chroot --userspec` lacked the emulator | mended |
+| [clean-environment-changes-cpu](clean-environment-changes-cpu.md) | A clean environment changes the emulated CPU | **open** |
+| [client-cut-from-the-devices](client-cut-from-the-devices.md) | A client that cannot reach the devices' node waits in silence | **open** |
+| [container-dies-beside-its-copy](container-dies-beside-its-copy.md) | A job in a shared container died beside an exact copy | mended |
+| [container-lacks-localhost](container-lacks-localhost.md) | `localhost` did not resolve in a container | mended |
+| [container-link-gives-the-guests-file](container-link-gives-the-guests-file.md) | A link among a container's results gave the guest's file | mended |
+| [container-on-a-disk-fails-the-results](container-on-a-disk-fails-the-results.md) | A job with a container on its `--disk` delivered nothing | mended |
+| [container-on-a-disk-loses-its-links](container-on-a-disk-loses-its-links.md) | A container on a `--disk` lost a link for good | mended |
+| [container-writes-into-memory](container-writes-into-memory.md) | A container's new top folders were in memory | mended |
+| [containers-link-hides-tmp](containers-link-hides-tmp.md) | A container's link had an input cover `/tmp` | mended |
+| [copy-of-a-share-is-refused](copy-of-a-share-is-refused.md) | An exact copy of a share was refused | mended |
+| [cp-from-folders-empties-the-users-input](cp-from-folders-empties-the-users-input.md) | `cp` from a kept disk emptied the user's own input | mended |
+| [cp-waits-for-a-containers-share](cp-waits-for-a-containers-share.md) | `cp` waited for a client | mended |
+| [damaged-layer-passes](damaged-layer-passes.md) | A damaged layer gave old or changed bytes | mended |
+| [damaged-second-parity-kills-at-suspend](damaged-second-parity-kills-at-suspend.md) | Damage to the second parity ends nodes at a suspension | mended |
+| [dead-parity-disk-goes-unnoticed](dead-parity-disk-goes-unnoticed.md) | A dead disk under the second parity goes unnoticed | mended |
+| [deleted-files-keep-their-room](deleted-files-keep-their-room.md) | Deleted files keep their room on the nodes | **open** |
+| [detached-job-shows-an-older-log](detached-job-shows-an-older-log.md) | A detached job's output began with a file of the user's | mended |
+| [each-opening-rereads-a-share](each-opening-rereads-a-share.md) | Each opening of a fresh shared file read all of it | mended |
+| [earlier-folder-excuses-a-link](earlier-folder-excuses-a-link.md) | An earlier command's working folder excused a link | mended |
+| [emptied-replica-passes-for-zeros](emptied-replica-passes-for-zeros.md) | A replica whose files were emptied passed for a disk of zeros | mended |
+| [emulator-passes-for-work](emulator-passes-for-work.md) | The unpacked emulator passed for a job's work | mended |
+| [failed-note-stays-original](failed-note-stays-original.md) | A generation that missed a note still passed for an original | mended |
+| [failed-stop-ends-the-job-later](failed-stop-ends-the-job-later.md) | A `stop` that failed ended the job later, or gave a snapshot up | mended |
+| [flipped-seal-shortens-the-disk](flipped-seal-shortens-the-disk.md) | A flipped bit in a seal shortened the disk | mended |
+| [followed-file-never-grows](followed-file-never-grows.md) | An open shared file never grew | mended |
+| [full-node-exits-on-waking](full-node-exits-on-waking.md) | A node with a full disk exited when it should have joined again | mended |
+| [full-nodes-exit-with-the-disk](full-nodes-exit-with-the-disk.md) | Nodes with full disks exited before they had given the disk back | mended |
+| [grown-guest-keeps-one-parity](grown-guest-keeps-one-parity.md) | A guest that has grown keeps one parity | **open** |
+| [guest-keeps-ended-connections](guest-keeps-ended-connections.md) | The guest keeps forwarded connections that have ended | **open** |
+| [guest-replaces-generation](guest-replaces-generation.md) | A result replaced the generation of `--disk` | mended |
+| [hangup-behind-tee-drops-output](hangup-behind-tee-drops-output.md) | A hangup behind `tee` dropped output | mended |
+| [hangup-cuts-piped-input](hangup-cuts-piped-input.md) | A hangup ended the input of a job that ran on | mended |
+| [held-console-is-dropped](held-console-is-dropped.md) | A long repair drops console output | **open** |
+| [hung-disk-gets-parity-again](hung-disk-gets-parity-again.md) | A hung disk gets the second parity again and again | mended |
+| [hung-disk-holds-writes](hung-disk-holds-writes.md) | One hung replica holds every write | **open** |
+| [hung-disk-says-survives-0](hung-disk-says-survives-0.md) | One hung disk makes `status` say that no loss would be survived | mended |
+| [hung-witness-stops-output](hung-witness-stops-output.md) | A hung witness stops all output | **open** |
+| [ignored-interrupt-ends-the-job](ignored-interrupt-ends-the-job.md) | An ignored SIGINT ended the job | mended |
+| [image-build-shows-private-files](image-build-shows-private-files.md) | Other users could read `--add` files during a build | mended |
+| [image-build-writes-on-the-host](image-build-writes-on-the-host.md) | `image build` overwrote the host's files | mended |
+| [image-size-fills-the-host](image-size-fills-the-host.md) | `image build` took a 64th of `--size` on the host | mended |
+| [in-container-overrides-env](in-container-overrides-env.md) | An image's variable beat `--env` | mended |
+| [input-link-leads-into-proc](input-link-leads-into-proc.md) | A link in an input led into the client's `/proc` | mended |
+| [join-takes-the-last-parity](join-takes-the-last-parity.md) | A join takes the last parity | mended |
+| [joined-container-lacks-files](joined-container-lacks-files.md) | A second command in a container lacked the first one's files | mended |
+| [joiner-costs-the-second-parity](joiner-costs-the-second-parity.md) | A small joiner costs the second parity | mended |
+| [joiner-with-other-settings](joiner-with-other-settings.md) | A joiner kept settings that the guest did not have | mended |
+| [kept-disk-empties-shared-files](kept-disk-empties-shared-files.md) | A link to a share gave an empty result from a kept disk | mended |
+| [killed-x86-program-spoils-the-rest](killed-x86-program-spoils-the-rest.md) | One kill spoiled the x86-64 emulator for good | mended |
+| [last-parity-is-not-saved](last-parity-is-not-saved.md) | A snapshot leaves out the last parity | **open** |
+| [lent-hart-runs-twice](lent-hart-runs-twice.md) | A lent hart's work was done twice | mended |
+| [link-name-reaches-the-terminal](link-name-reaches-the-terminal.md) | A link's name reached the terminal raw | mended |
+| [link-outlives-its-container](link-outlives-its-container.md) | A link gave the guest's file once its container was gone | mended |
+| [link-to-a-containers-mount-is-empty](link-to-a-containers-mount-is-empty.md) | A link to a command's own mount gave an empty folder | mended |
+| [link-to-a-mount-in-tmp-is-empty](link-to-a-mount-in-tmp-is-empty.md) | A link to a container's own mount below `/tmp` gives an empty folder | **open** |
+| [link-to-the-working-folder-left-out](link-to-the-working-folder-left-out.md) | A link to a command's working folder was left out | mended |
+| [linked-container-goes-stale](linked-container-goes-stale.md) | A hard link on the host made a shared container's file pass for missing | mended |
+| [links-fill-cps-memory](links-fill-cps-memory.md) | Links filled the memory of `cp` | mended |
+| [logs-ends-well-at-a-suspension](logs-ends-well-at-a-suspension.md) | `logs --follow` succeeded at a suspension | mended |
+| [long-repair-ends-exec](long-repair-ends-exec.md) | A long repair ends `exec` | **open** |
+| [loop-mount-on-the-disk-not-synced](loop-mount-on-the-disk-not-synced.md) | A loop mount on `--disk` was not synced | mended |
+| [mend-spends-the-snapshot](mend-spends-the-snapshot.md) | Mending a block spent the snapshot | mended |
+| [mendable-damage-halts-the-job](mendable-damage-halts-the-job.md) | Damage that could be mended halted the job | mended |
+| [mended-losses-eat-the-snapshots-room](mended-losses-eat-the-snapshots-room.md) | Mended losses use up a snapshot's room | **open** |
+| [moved-out-overwrites-old-results](moved-out-overwrites-old-results.md) | Results followed an `--out` that had been moved away | mended |
+| [moved-project-is-made-anew](moved-project-is-made-anew.md) | `resume` made a moved project's old folder anew | mended |
+| [next-run-erases-detached-output](next-run-erases-detached-output.md) | The next run erased a detached job's output | mended |
+| [one-loss-takes-both-parities](one-loss-takes-both-parities.md) | One loss takes both parities | mended |
+| [one-parity-by-default](one-parity-by-default.md) | The full size can get one parity unasked | **open** |
+| [out-without-modes](out-without-modes.md) | No result reached an `--out` that refuses `chmod` | mended |
+| [own-lib64-breaks-x86](own-lib64-breaks-x86.md) | Libraries at `/lib64` stopped every x86-64 program | mended |
+| [own-path-makes-x86-macos](own-path-makes-x86-macos.md) | With its own PATH, an x86-64 program was said to be for macOS | mended |
+| [parity-never-leaves-a-dead-disk](parity-never-leaves-a-dead-disk.md) | The second parity never leaves a dead disk | mended |
+| [prompt-attach-takes-a-cut-pipe](prompt-attach-takes-a-cut-pipe.md) | An `attach` that comes at once takes a dying pipe for ended | **open** |
+| [read-only-containers-share-changes](read-only-containers-share-changes.md) | Two read-only containers shared their changes | mended |
+| [recovery-smears-a-live-disk](recovery-smears-a-live-disk.md) | A recovery from a running guest's folders gave a disk that never was | mended |
+| [released-kept-disk-is-called-unclean](released-kept-disk-is-called-unclean.md) | `cp` called the kept disk of a job that ended well unclean | mended |
+| [removed-shared-file-stays](removed-shared-file-stays.md) | A file that was a share by itself outlived its removal | mended |
+| [repair-uses-up-the-grace](repair-uses-up-the-grace.md) | A repair used up a job's grace | mended |
+| [results-ignore-umask-and-group](results-ignore-umask-and-group.md) | Results ignored the umask and the folder's group | mended |
+| [resume-adopts-an-older-replica](resume-adopts-an-older-replica.md) | `resume` went on with an older replica | mended |
+| [resume-takes-a-replica-from-before](resume-takes-a-replica-from-before.md) | A resume took a replica from before the snapshot | mended |
+| [resume-waits-for-a-hung-disk](resume-waits-for-a-hung-disk.md) | `resume` waits for one hung disk | **open** |
+| [riscv-container-called-emulated](riscv-container-called-emulated.md) | A container for RISC-V was called emulated | mended |
+| [rolling-upgrade-stalls-idle-guest](rolling-upgrade-stalls-idle-guest.md) | A rolling upgrade stalls an idle guest of 384 vCPUs | **open** |
+| [run-swallows-unread-stdin](run-swallows-unread-stdin.md) | `run` swallowed the list of a `while read` loop | mended |
+| [same-pipe-dies-after-the-client](same-pipe-dies-after-the-client.md) | A pipe that died after its client passed for ended | mended |
+| [share-misses-mapped-writes](share-misses-mapped-writes.md) | A shared file that was written through a mapping kept its old bytes | mended |
+| [share-misses-writes-in-one-second](share-misses-writes-in-one-second.md) | A shared file that was rewritten within a second kept its old bytes | mended |
+| [shared-container-goes-stale](shared-container-goes-stale.md) | A shared container went stale | mended |
+| [shared-link-misses-an-input](shared-link-misses-an-input.md) | A share's link to an input dangled | mended |
+| [shared-root-is-read-only](shared-root-is-read-only.md) | A shared root could not be written | mended |
+| [shorter-result-is-not-fetched](shorter-result-is-not-fetched.md) | `cp` refused a whole result that was shorter than an old one | mended |
+| [shutdown-cuts-piped-input](shutdown-cuts-piped-input.md) | A shutdown ended the input of the job that it saved | mended |
+| [shutdown-kills-a-job-behind-tee](shutdown-kills-a-job-behind-tee.md) | A shutdown killed a job behind `tee` | mended |
+| [sif-without-a-shell](sif-without-a-shell.md) | A SIF with no shell did not run | mended |
+| [sigterm-after-two-losses-loses-the-guest](sigterm-after-two-losses-loses-the-guest.md) | One SIGTERM after two deaths loses the guest | mended |
+| [sigterm-cuts-piped-input](sigterm-cuts-piped-input.md) | The end of a dead pipe overtook SIGTERM | mended |
+| [sigterm-in-a-freeze-hangs-the-failover](sigterm-in-a-freeze-hangs-the-failover.md) | A SIGTERM in a freeze hangs the failover | mended |
+| [slow-discard-passes-for-a-hang](slow-discard-passes-for-a-hang.md) | A long discard passed for a hung disk | mended |
+| [slow-parity-disk-costs-its-node](slow-parity-disk-costs-its-node.md) | A slow disk under the second parity costs its node | mended |
+| [slurm-cannot-resume-open-stdin](slurm-cannot-resume-open-stdin.md) | The Slurm script could not resume a job whose stdin was open | mended |
+| [small-mistakes-of-input](small-mistakes-of-input.md) | Five small ways to a wrong input, lost output or a misleading message | mended |
+| [sound-images-misread](sound-images-misread.md) | Three sound images were misread | mended |
+| [sparse-layer-refused](sparse-layer-refused.md) | A layer with a sparse file or a global header was called damaged | mended |
+| [steady-caller-is-cut-off](steady-caller-is-cut-off.md) | A slow caller is cut off at a job's end | **open** |
+| [stop-by-key-drops-held-output](stop-by-key-drops-held-output.md) | `stop --config` discarded output that nobody had read | mended |
+| [stop-cuts-a-released-guests-power](stop-cuts-a-released-guests-power.md) | A plain `stop` cut the power of another build's job | mended |
+| [stranger-locks-out](stranger-locks-out.md) | Another user's lock on `--out` hangs a run | **open** |
+| [strangers-generation](strangers-generation.md) | Another user's generation was believed | mended |
+| [strangers-record-blocks-recovery](strangers-record-blocks-recovery.md) | Another user's `run.json` hung a recovery | mended |
+| [suspend-during-resume-does-nothing](suspend-during-resume-does-nothing.md) | `suspend` during a `resume` exited with 0 while the guest ran | mended |
+| [swapped-folder-mixes-versions](swapped-folder-mixes-versions.md) | A shared folder that was swapped gave files of two versions | mended |
+| [swapped-link-mixes-versions](swapped-link-mixes-versions.md) | A swapped folder with another link passed for a copy | mended |
+| [swapped-parent-mixes-versions](swapped-parent-mixes-versions.md) | A folder below a swapped one passed for the same | mended |
+| [taken-port-blocks-attach](taken-port-blocks-attach.md) | A forwarded port that is taken blocks `attach` | **open** |
+| [testing-a-changed-file-stops-client](testing-a-changed-file-stops-client.md) | Testing a shared file that changes stops the client | **open** |
+| [thaw-smears-a-recovered-disk](thaw-smears-a-recovered-disk.md) | A guest that thawed during a recovery gave a disk that never was | mended |
+| [ticks-queue-behind-slow-slices](ticks-queue-behind-slow-slices.md) | Threads that miss the host's cache all but hang a crowded kernel | **open** |
+| [two-stale-folders-pass-for-proof](two-stale-folders-pass-for-proof.md) | Two stale folders of four passed for proof | mended |
+| [typing-stops-a-background-run](typing-stops-a-background-run.md) | Typing stopped a run in the background | mended |
+| [unlimited-stack-is-small](unlimited-stack-is-small.md) | An unlimited stack is small for x86-64 programs | **open** |
+| [unmounted-proc-ends-emulation](unmounted-proc-ends-emulation.md) | Unmounting a copy of `/proc` ended all emulation | mended |
+| [unmounted-share-looks-empty](unmounted-share-looks-empty.md) | A share that was not mounted again looked empty | mended |
+| [unpadded-layer-refused](unpadded-layer-refused.md) | A layer with no padding was refused | mended |
+| [unsearchable-folder-stops-client](unsearchable-folder-stops-client.md) | A folder that could not be searched stopped the client | mended |
+| [used-container-keeps-a-socket](used-container-keeps-a-socket.md) | A container on a `--disk` kept a socket at `etc/hosts` | mended |
+| [vcpu-on-two-nodes-after-a-repair](vcpu-on-two-nodes-after-a-repair.md) | Two nodes ran one vCPU after a repair | mended |
+| [views-without-end](views-without-end.md) | A refused claim is planned again for ever | mended |
+| [visit-sees-half-the-inputs](visit-sees-half-the-inputs.md) | `exec` and `cp` saw a part of the inputs | mended |
+| [wrappers-change-the-jobs-variables](wrappers-change-the-jobs-variables.md) | Wrappers overwrote a job's variables | mended |
+| [write-passes-a-closed-gate](write-passes-a-closed-gate.md) | A disk write passes a closed gate | mended |
+
 ## With their tests among those of the crates
 
 | | | |
@@ -309,7 +451,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [run-outlives-its-key](run-outlives-its-key.md) | No command could end a run whose cluster's key was gone | mended |
 | [run-removes-users-folder](run-removes-users-folder.md) | A second run removed a folder of the user's from the state folder | mended |
 | [drain-after-a-resume-in-chunks](drain-after-a-resume-in-chunks.md) | In chunks, one wait can span a resume and a drain | **open** |
-| [parity-returns-to-a-hung-disk](parity-returns-to-a-hung-disk.md) | A second parity is put back on the disk that hangs | **open** |
+| [parity-returns-to-a-hung-disk](parity-returns-to-a-hung-disk.md) | A second parity is put back on the disk that hangs | mended |
 | [second-drain-lacks-room](second-drain-lacks-room.md) | On small folders, a rolling upgrade stops at its second drain | **open** |
 | [shared-cores-taken-for-a-slow-link](shared-cores-taken-for-a-slow-link.md) | `thrashing-lines` reaches no scout when two runs share four cores | **open** |
 | [sizeless-input-is-empty](sizeless-input-is-empty.md) | An `--in` file with no true size arrived empty | mended |

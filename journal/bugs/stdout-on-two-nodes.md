@@ -9,4 +9,3 @@ The same once held for every guest that was too large to repair in five seconds,
 To keep a guest silent on two nodes would make every loss of one in three an outage. A guest with no room for parity speaks for the same reason.
 
 **Test.** In `tests/defects`, `cluster/stdout-on-two-nodes`, `cluster/damaged-spill-among-four` and `stalls/hung-spill-among-four` are expected failures.
-So is the simulator's `output_waits_where_parity_has_no_room`.
