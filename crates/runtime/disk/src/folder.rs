@@ -298,9 +298,7 @@ impl Storage for Folder {
 
     /// The stamp goes with the last disk, which is the one that a job writes, and so costs no sync of its own.
     fn sync(&mut self, stamp: Stamp) -> io::Result<()> {
-        let Some((last, others)) = self.copy().images.split_last_mut() else { return Ok(()) };
-        others.iter_mut().try_for_each(|image| image.sync(None))?;
-        last.sync(Some(stamp))
+        self.copy().images.iter_mut().try_for_each(|image| image.sync(Some(stamp)))
     }
 
     fn next_data(&mut self, disk: usize, from: u64) -> io::Result<Option<u64>> {

@@ -65,7 +65,11 @@ impl Holdings {
             holdings.furthest = stamps.iter().flatten().copied().fold(holdings.furthest, Stamp::merge);
             if let Ok(Some(seal)) = layout::load_seal(folder, &copy) {
                 let last = seal.catalog.disks.len().checked_sub(1);
-                holdings.copies.push(SealedCopy { stamp: last.and_then(|last| *stamps.get(last)?), seal });
+                // A copy has got as far as its oldest disk. In formats 1 and 2 only the last has a stamp.
+                let stamped = stamps.iter().flatten().copied().filter(|&it| it != Stamp::default());
+                let oldest = |last| [last].into_iter().chain(stamped).min_by_key(|it: &Stamp| it.synced);
+                let stamp = last.and_then(|last| *stamps.get(last)?).and_then(oldest);
+                holdings.copies.push(SealedCopy { stamp, seal });
             }
         }
         Ok(holdings)
