@@ -253,13 +253,11 @@ impl Checksums {
     }
 
     /// Only after the image is synced. The stamp never goes back, although a resumed node begins with none.
-    pub fn sync(&mut self, stamp: Option<Stamp>) -> io::Result<()> {
+    pub fn sync(&mut self, stamp: Stamp) -> io::Result<()> {
         let totals = Some(self.ledger().totals());
-        if self.header.under_way.take().is_none() && stamp.is_none() && self.header.totals == totals {
-            return self.file.sync();
-        }
+        self.header.under_way = None;
         let stored = std::mem::replace(&mut self.header.totals, totals);
-        self.header.stamp = self.header.stamp.merge(stamp.unwrap_or_default());
+        self.header.stamp = self.header.stamp.merge(stamp);
         self.write_header().inspect_err(|_| self.header.totals = stored)?;
         self.file.sync()
     }

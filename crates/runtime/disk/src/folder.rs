@@ -270,7 +270,6 @@ impl Storage for Folder {
     fn read(&mut self, disk: usize, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let images = &self.copy().images;
         let outcome = images[disk].read(offset, buffer);
-        // Only the last disk has the stamp, by which a backup is known.
         images[disk + 1..].last().map_or(Ok(()), Image::check_files).and(outcome)
     }
 
@@ -296,9 +295,9 @@ impl Storage for Folder {
         self.copy_to_change()?.images[disk].zero(offset, bytes)
     }
 
-    /// The stamp goes with the last disk, which is the one that a job writes, and so costs no sync of its own.
+    /// Every disk gets the stamp, since one alone may be put back from a backup.
     fn sync(&mut self, stamp: Stamp) -> io::Result<()> {
-        self.copy().images.iter_mut().try_for_each(|image| image.sync(Some(stamp)))
+        self.copy().images.iter_mut().try_for_each(|image| image.sync(stamp))
     }
 
     fn next_data(&mut self, disk: usize, from: u64) -> io::Result<Option<u64>> {

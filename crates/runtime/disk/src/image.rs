@@ -127,7 +127,7 @@ impl Image {
         self.sums.write_intent(&intent)
     }
 
-    pub fn sync(&mut self, stamp: Option<Stamp>) -> io::Result<()> {
+    pub fn sync(&mut self, stamp: Stamp) -> io::Result<()> {
         self.data.sync()?;
         self.sums.sync(stamp)
     }

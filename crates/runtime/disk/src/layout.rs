@@ -3,7 +3,7 @@
 //! ```text
 //! disks/run-RUN/view-NODE.json                the last view that a life of the node entered
 //! disks/run-RUN/copy-BORN-NODE/0.img, 1.img…  a copy
-//! disks/run-RUN/copy-BORN-NODE/0.sums…        its checksums; the last disk's hold its stamp too
+//! disks/run-RUN/copy-BORN-NODE/0.sums…        its checksums and its stamp
 //! disks/run-RUN/copy-BORN-NODE/seal.json      there only while the copy is complete
 //! disks/run-RUN/stamp.json                    how far the copies had got, once they are discarded
 //! disks/run-RUN/share                         the node's share of a snapshot; see `share`
