@@ -38,7 +38,7 @@ use crate::terminal::{Escape, RawTerminal};
 use crate::watch::events::{self, Event};
 use crate::watch::progress::Painter;
 use crate::watch::summary;
-use crate::{Error, StateFolder, detach, ending, kernel_log, say, suspend, window};
+use crate::{Error, StateFolder, detach, ending, kernel_log, reach, say, suspend, window};
 
 /// How often the client looks whether its local nodes still exist.
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
@@ -380,6 +380,7 @@ impl Client {
                 (None, _) => {}
             }
             streams.tell_remarks();
+            reach::answer_if_asked(&state, run);
             StopRequest::pending(&state).map_or(Ok(()), |request| stopping.handle_request(request))?;
             stopping.release_signal()?;
             if let Some(status) = stopping.poll() {

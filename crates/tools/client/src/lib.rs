@@ -47,6 +47,7 @@ mod pipe_end;
 mod plan;
 mod protected;
 mod protection;
+mod reach;
 mod read_ahead;
 mod recover;
 mod recruit;

@@ -22,7 +22,7 @@ use crate::stopping::FROZEN;
 use crate::target::Target;
 use crate::visit::Visit;
 use crate::waiting::{Stopwatch, Wait};
-use crate::{Error, StateFolder, Subject, attend, detach, ending, say};
+use crate::{Error, StateFolder, Subject, attend, detach, ending, reach, say};
 
 const INTERVAL: Duration = Duration::from_millis(100);
 /// A client is without a session for a moment after each new view.
@@ -75,7 +75,8 @@ fn stop_in_folder(state: &StateFolder, request: StopRequest) -> Result<(), Error
     if is_attended() {
         state.check_private()?;
         if !request.force && !run.is_local() && run.stage == Stage::Started {
-            ending::check_reach(state, &run)?;
+            ending::check_reach(state, &run)
+                .or_else(|error| if reach::ask_client(state) { Ok(()) } else { Err(error) })?;
         }
         request.post(state)?;
         let mut explain_at = Some(Instant::now() + CLIENT_PATIENCE);
