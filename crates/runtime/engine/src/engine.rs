@@ -97,7 +97,7 @@ impl Engine {
 
     /// Takes a message from a peer. Those of one lane must be given in order, one at a time.
     ///
-    /// If it is refused, the engine itself sees to it that its epoch never commits.
+    /// If a member's or an applicant's is refused, the engine itself sees to it that its epoch never commits.
     pub fn handle_message(&self, from: NodeId, bytes: &[u8]) -> Result<(), Refused> {
         match Envelope::decode(bytes).inspect_err(|why| self.refuse(from, why))? {
             Envelope::Membership(_) if self.cx.host.is_stuck(from) => {}
@@ -239,9 +239,14 @@ impl Engine {
         self.group.lock().membership.is_protected()
     }
 
+    /// An unreadable message may be of any view, so an applicant's counts too. A stranger has no part in an epoch.
     fn refuse(&self, from: NodeId, refused: &Refused) {
-        let inbox = self.world.read();
-        self.cx.refuse(inbox.guest.as_ref().map_or(ViewId(0), |guest| guest.view().id), from, refused);
+        // Under this lock, no applicant becomes a member.
+        let group = self.group.lock();
+        let (log, view) = (group.membership.status(), self.view());
+        let is_outside = view.as_ref().is_some_and(|view| view.id == log.view && view.member(from).is_none());
+        let refused = if is_outside && !log.joining.contains(&from) { &Refused::Stranger } else { refused };
+        self.cx.refuse(view.map_or(ViewId(0), |view| view.id), from, refused);
     }
 
     /// Running vCPUs are kicked, so that this does not wait for their slices to end.

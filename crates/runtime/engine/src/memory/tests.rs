@@ -137,6 +137,21 @@ fn a_page_that_was_written_in_a_committed_epoch_is_refused() {
 }
 
 #[test]
+fn an_unreadable_message_ends_the_view_unless_it_is_a_strangers() {
+    let serves_after_one_from = |sender| {
+        let home = Home::boot();
+        assert!(matches!(home.engine.handle_message(sender, &[0xff; 9]), Err(Refused::Malformed(_))));
+        home.sent.0.lock().clear();
+        let _ = home.hear_of_line(RUNNING, Record::Request(Need::Read, Words::ALL));
+        let sent = home.sent.0.lock();
+        sent.iter()
+            .any(|it| matches!(Envelope::decode(it), Ok(Envelope::Guest(_, Message::LinesForHolder(..)))))
+    };
+    assert!(!serves_after_one_from(PEER));
+    assert!(serves_after_one_from(NodeId(9)));
+}
+
+#[test]
 fn a_full_epoch_grants_every_writers_share_and_no_more() {
     let home = Home::boot();
     let hear = |page, message| home.hear(RUNNING, Message::Coherence(page, message)).unwrap();
