@@ -1,12 +1,12 @@
-# The members' word came too late for the proof
+# The members' word was noted, and then not used
 
 **Found by** a separate review of the fixes to stored data and placement.
 
-**How it showed.** With two of five servers dead, `stop --force` exited with 125, and worked the second time.
+**How it showed.** Two of five servers died, one with a replica. `stop --force` exited with 125 and left `--disk` old, although the three live members proved the view. A second try worked.
 
-**Cause.** It went on with the record of the run as it was before it had noted what they said.
+**Cause.** `stop_nodes` returned the run as it had read it before `halted_view` was saved.
 
-**Fix.** It uses their word at once.
+**Fix.** It returns the run with that view. [The proof](../searching-the-proof.md) is unchanged.
 
 **Cost.** None.
 
