@@ -268,9 +268,7 @@ impl Storage for Folder {
     }
 
     fn read(&mut self, disk: usize, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let images = &self.copy().images;
-        let outcome = images[disk].read(offset, buffer);
-        images[disk + 1..].last().map_or(Ok(()), Image::check_files).and(outcome)
+        self.copy().images[disk].read(offset, buffer)
     }
 
     fn announce(&mut self, edits: &[Edit]) -> io::Result<()> {
