@@ -84,3 +84,17 @@ fn scrub_loses_a_damaged_log_unless_it_is_needed() {
     assert!(logs.has_lost_a_log());
     assert_eq!(pair.map(|log| log.read_or_lose().is_some()), [true, false]);
 }
+
+#[test]
+fn disk_that_fails_reads_again_is_unfit() {
+    let file = quick_file();
+    let logs = LogFile::start(file.try_clone().unwrap(), BACKLOG_BYTES).unwrap();
+    for is_again in [false, true] {
+        let mut log = Log::new(&logs, BLOCK_BYTES, compact);
+        (0..2 * BACKLOG_BYTES / 8).for_each(|_| append(&mut log, 1));
+        file.write_all_at(&vec![2; file.metadata().unwrap().len() as usize], 0).unwrap();
+        assert!(log.read_or_lose().is_none());
+        drop(log);
+        assert_eq!(logs.is_unfit(), is_again);
+    }
+}

@@ -27,6 +27,8 @@ const LEAST_BATCH_BYTES: usize = 256 << 10;
 const PATIENCE: Duration = Duration::from_secs(1);
 /// For how long a disk that is too slow should get no new logs, which is time enough to plan them elsewhere.
 const REST: Duration = Duration::from_secs(5);
+/// How often the rest of a disk that keeps failing reads is doubled. The last outlasts any repair.
+const MOST_DOUBLINGS: u32 = 10;
 /// Small enough that simulated guests fill blocks, and have them compacted.
 const RAM_BLOCK_BYTES: usize = 128;
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
@@ -54,8 +56,16 @@ struct Backlog {
     logs: VecDeque<Weak<Shared>>,
     /// Whether nobody waits for the disk, until it has caught up.
     is_stuck: bool,
-    /// When the disk was last found too slow. It soon catches up once its logs are lost, and is no faster for that.
-    lagged_at: Option<Instant>,
+    /// Until when the disk should get no new logs. It looks well once its logs are lost, and is no better for that.
+    rests_until: Option<Instant>,
+    /// How often it has lost its logs by failing a read.
+    failed_reads: u32,
+}
+
+impl Backlog {
+    fn rest(&mut self, time: Duration) {
+        self.rests_until = self.rests_until.max(Some(Instant::now() + time));
+    }
 }
 
 /// One log.
@@ -98,10 +108,10 @@ impl LogFile {
         self.lost_logs.load(SeqCst) > 0
     }
 
-    /// Whether the disk is stuck, or has just been too slow.
+    /// Whether the disk is stuck, has just been too slow, or keeps failing reads.
     pub fn is_unfit(&self) -> bool {
         let backlog = self.backlog.lock();
-        backlog.is_stuck || backlog.lagged_at.is_some_and(|at| at.elapsed() < REST)
+        backlog.is_stuck || backlog.rests_until.is_some_and(|end| Instant::now() < end)
     }
 
     /// Reads back the next logs, of about so many bytes. One that fails is lost, if it may be. This may hang with the disk.
@@ -168,7 +178,7 @@ impl LogFile {
                 full_for += began.elapsed();
             }
             if full_for > PATIENCE && !backlog.is_stuck {
-                backlog.lagged_at = Some(Instant::now());
+                backlog.rest(REST);
                 self.stop_waiting(&mut backlog);
             }
             moved_bytes += block_bytes;
@@ -290,8 +300,16 @@ impl Shared {
     }
 
     fn lose_to(&self, error: &io::Error) {
-        if !self.file.has_lost_a_log() {
+        let was_lost = self.tail.lock().is_lost;
+        if !was_lost && !self.file.has_lost_a_log() {
             tracing::warn!("the second parity cannot be read back, so this node gives it up: {error}");
+            // One failure earns no rest, since writing anew mends most damage. Later rests grow, or two such disks could take turns for ever.
+            if self.file.file().is_some() {
+                let mut backlog = self.file.backlog.lock();
+                let rests = (1 << backlog.failed_reads.min(MOST_DOUBLINGS)) - 1;
+                backlog.rest(REST * rests);
+                backlog.failed_reads += 1;
+            }
         }
         self.lose();
     }
