@@ -36,7 +36,7 @@ impl Ledger {
 
     /// Whether committed output may leave, which it may while the guest [is protected](Self::is_protected).
     ///
-    /// It waits for a repair, but never for the operator: not on two members, nor where parity has no room, nor where no two disks are good.
+    /// It waits for a repair, even one that hung disks hold up, but not on two members, where parity has no room, or where no two disks are good.
     /// Such a guest does not fall silent when a node or some room comes, either.
     pub fn gate(&self) -> Gate {
         let view = &self.view;
