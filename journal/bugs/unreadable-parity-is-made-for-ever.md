@@ -7,9 +7,10 @@
 **Cause.** [The scrub](dead-parity-disk-goes-unnoticed.md) gave that parity up. The disk still had room and met every claim, so the next plan put the parity back on it.
 
 **Fix.** A disk that loses its parity to a failed read for the second time rests, as a slow one does: it reports no room, and the parity goes to the other folders.
-The rests are 5 s, 15 s, 35 s and so on, up to 85 minutes.
+The rests are 30 s, 90 s, 210 s and so on, up to about two hours.
 
 - The first failure earns no rest, since writing anew mends most damage.
+- A first rest of 5 s was tried. The parity went back to the disk as soon as it was over, in three runs of three.
 - A fixed rest was not built. Two such disks would take turns for ever, wherever a repair takes longer than the rest.
 - A rest without end was not built. The node would have no room to spill until it was restarted, even on a mended disk.
 

@@ -27,8 +27,10 @@ const LEAST_BATCH_BYTES: usize = 256 << 10;
 const PATIENCE: Duration = Duration::from_secs(1);
 /// For how long a disk that is too slow should get no new logs, which is time enough to plan them elsewhere.
 const REST: Duration = Duration::from_secs(5);
-/// How often the rest of a disk that keeps failing reads is doubled. The last outlasts any repair.
-const MOST_DOUBLINGS: u32 = 10;
+/// The first rest of a disk that keeps failing reads. Each return of the parity to it costs a repair.
+const UNREADABLE_REST: Duration = Duration::from_secs(30);
+/// How often that is doubled. The last rest outlasts any repair.
+const MOST_DOUBLINGS: u32 = 8;
 /// Small enough that simulated guests fill blocks, and have them compacted.
 const RAM_BLOCK_BYTES: usize = 128;
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
@@ -300,14 +302,15 @@ impl Shared {
     }
 
     fn lose_to(&self, error: &io::Error) {
+        // Held throughout, so that two threads count one failure once.
+        let mut backlog = self.file.backlog.lock();
         let was_lost = self.tail.lock().is_lost;
         if !was_lost && !self.file.has_lost_a_log() {
             tracing::warn!("the second parity cannot be read back, so this node gives it up: {error}");
             // One failure earns no rest, since writing anew mends most damage. Later rests grow, or two such disks could take turns for ever.
             if self.file.file().is_some() {
-                let mut backlog = self.file.backlog.lock();
                 let rests = (1 << backlog.failed_reads.min(MOST_DOUBLINGS)) - 1;
-                backlog.rest(REST * rests);
+                backlog.rest(UNREADABLE_REST * rests);
                 backlog.failed_reads += 1;
             }
         }
