@@ -280,6 +280,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [cp-from-folders-empties-the-users-input](cp-from-folders-empties-the-users-input.md) | `cp` from a kept disk emptied the user's own input | mended |
 | [cp-waits-for-a-containers-share](cp-waits-for-a-containers-share.md) | `cp` waited for a client | mended |
 | [damaged-layer-passes](damaged-layer-passes.md) | A damaged layer gave old or changed bytes | mended |
+| [damaged-parity-fails-suspend](damaged-parity-fails-suspend.md) | A suspension before the scrub has found damage | mended |
 | [damaged-second-parity-kills-at-suspend](damaged-second-parity-kills-at-suspend.md) | Damage to the second parity ends nodes at a suspension | mended |
 | [dead-parity-disk-goes-unnoticed](dead-parity-disk-goes-unnoticed.md) | A dead disk under the second parity goes unnoticed | mended |
 | [deleted-files-keep-their-room](deleted-files-keep-their-room.md) | Deleted files keep their room on the nodes | **open** |
@@ -303,6 +304,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [hung-disk-gets-parity-again](hung-disk-gets-parity-again.md) | A hung disk gets the second parity again and again | mended |
 | [hung-disk-holds-writes](hung-disk-holds-writes.md) | One hung replica holds every write | **open** |
 | [hung-disk-says-survives-0](hung-disk-says-survives-0.md) | One hung disk makes `status` say that no loss would be survived | mended |
+| [hung-replicas-silence-the-guest](hung-replicas-silence-the-guest.md) | Output waits while the disks under all replicas hang | **open** |
 | [hung-witness-stops-output](hung-witness-stops-output.md) | A hung witness stops all output | **open** |
 | [ignored-interrupt-ends-the-job](ignored-interrupt-ends-the-job.md) | An ignored SIGINT ended the job | mended |
 | [image-build-shows-private-files](image-build-shows-private-files.md) | Other users could read `--add` files during a build | mended |
@@ -314,6 +316,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [joined-container-lacks-files](joined-container-lacks-files.md) | A second command in a container lacked the first one's files | mended |
 | [joiner-costs-the-second-parity](joiner-costs-the-second-parity.md) | A small joiner costs the second parity | mended |
 | [joiner-with-other-settings](joiner-with-other-settings.md) | A joiner kept settings that the guest did not have | mended |
+| [joiner-without-chunks-freezes](joiner-without-chunks-freezes.md) | A joiner without the guest's setting for chunks froze it | mended |
 | [kept-disk-empties-shared-files](kept-disk-empties-shared-files.md) | A link to a share gave an empty result from a kept disk | mended |
 | [killed-x86-program-spoils-the-rest](killed-x86-program-spoils-the-rest.md) | One kill spoiled the x86-64 emulator for good | mended |
 | [last-parity-is-not-saved](last-parity-is-not-saved.md) | A snapshot leaves out the last parity | **open** |
@@ -328,12 +331,16 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [logs-ends-well-at-a-suspension](logs-ends-well-at-a-suspension.md) | `logs --follow` succeeded at a suspension | mended |
 | [long-repair-ends-exec](long-repair-ends-exec.md) | A long repair ends `exec` | **open** |
 | [loop-mount-on-the-disk-not-synced](loop-mount-on-the-disk-not-synced.md) | A loop mount on `--disk` was not synced | mended |
+| [lost-write-with-its-checksum](lost-write-with-its-checksum.md) | A write that was lost with its checksum came back as old bytes | mended |
+| [members-word-comes-too-late](members-word-comes-too-late.md) | The members' word was noted, and then not used | mended |
 | [mend-spends-the-snapshot](mend-spends-the-snapshot.md) | Mending a block spent the snapshot | mended |
 | [mendable-damage-halts-the-job](mendable-damage-halts-the-job.md) | Damage that could be mended halted the job | mended |
 | [mended-losses-eat-the-snapshots-room](mended-losses-eat-the-snapshots-room.md) | Mended losses use up a snapshot's room | **open** |
 | [moved-out-overwrites-old-results](moved-out-overwrites-old-results.md) | Results followed an `--out` that had been moved away | mended |
 | [moved-project-is-made-anew](moved-project-is-made-anew.md) | `resume` made a moved project's old folder anew | mended |
 | [next-run-erases-detached-output](next-run-erases-detached-output.md) | The next run erased a detached job's output | mended |
+| [older-build-freezes-the-guest](older-build-freezes-the-guest.md) | A stranger's unreadable message undid an epoch | mended |
+| [older-root-disk-passes-beside-a-disk](older-root-disk-passes-beside-a-disk.md) | A root disk that was put back in use passed beside a `--disk` | mended |
 | [one-loss-takes-both-parities](one-loss-takes-both-parities.md) | One loss takes both parities | mended |
 | [one-parity-by-default](one-parity-by-default.md) | The full size can get one parity unasked | **open** |
 | [out-without-modes](out-without-modes.md) | No result reached an `--out` that refuses `chmod` | mended |
@@ -346,9 +353,11 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [released-kept-disk-is-called-unclean](released-kept-disk-is-called-unclean.md) | `cp` called the kept disk of a job that ended well unclean | mended |
 | [removed-shared-file-stays](removed-shared-file-stays.md) | A file that was a share by itself outlived its removal | mended |
 | [repair-uses-up-the-grace](repair-uses-up-the-grace.md) | A repair used up a job's grace | mended |
+| [replaced-servers-cost-the-proof](replaced-servers-cost-the-proof.md) | Replacing most servers costs the proof of the newest disk | mended |
 | [results-ignore-umask-and-group](results-ignore-umask-and-group.md) | Results ignored the umask and the folder's group | mended |
 | [resume-adopts-an-older-replica](resume-adopts-an-older-replica.md) | `resume` went on with an older replica | mended |
 | [resume-takes-a-replica-from-before](resume-takes-a-replica-from-before.md) | A resume took a replica from before the snapshot | mended |
+| [resume-takes-an-older-root-disk](resume-takes-an-older-root-disk.md) | A resume took an older root disk beside a `--disk` | mended |
 | [resume-waits-for-a-hung-disk](resume-waits-for-a-hung-disk.md) | `resume` waits for one hung disk | **open** |
 | [riscv-container-called-emulated](riscv-container-called-emulated.md) | A container for RISC-V was called emulated | mended |
 | [rolling-upgrade-stalls-idle-guest](rolling-upgrade-stalls-idle-guest.md) | A rolling upgrade stalls an idle guest of 384 vCPUs | **open** |
@@ -359,6 +368,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [shared-container-goes-stale](shared-container-goes-stale.md) | A shared container went stale | mended |
 | [shared-link-misses-an-input](shared-link-misses-an-input.md) | A share's link to an input dangled | mended |
 | [shared-root-is-read-only](shared-root-is-read-only.md) | A shared root could not be written | mended |
+| [shortened-replica-passes-for-zeros](shortened-replica-passes-for-zeros.md) | A replica that was cut to 4 KiB passed for zeros | mended |
 | [shorter-result-is-not-fetched](shorter-result-is-not-fetched.md) | `cp` refused a whole result that was shorter than an old one | mended |
 | [shutdown-cuts-piped-input](shutdown-cuts-piped-input.md) | A shutdown ended the input of the job that it saved | mended |
 | [shutdown-kills-a-job-behind-tee](shutdown-kills-a-job-behind-tee.md) | A shutdown killed a job behind `tee` | mended |
@@ -375,6 +385,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [steady-caller-is-cut-off](steady-caller-is-cut-off.md) | A slow caller is cut off at a job's end | **open** |
 | [stop-by-key-drops-held-output](stop-by-key-drops-held-output.md) | `stop --config` discarded output that nobody had read | mended |
 | [stop-cuts-a-released-guests-power](stop-cuts-a-released-guests-power.md) | A plain `stop` cut the power of another build's job | mended |
+| [stop-needs-a-route-beside-its-client](stop-needs-a-route-beside-its-client.md) | `stop` needed a route to the nodes, although the guest had a client | mended |
 | [stranger-locks-out](stranger-locks-out.md) | Another user's lock on `--out` hangs a run | **open** |
 | [strangers-generation](strangers-generation.md) | Another user's generation was believed | mended |
 | [strangers-record-blocks-recovery](strangers-record-blocks-recovery.md) | Another user's `run.json` hung a recovery | mended |
@@ -392,6 +403,9 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [unmounted-proc-ends-emulation](unmounted-proc-ends-emulation.md) | Unmounting a copy of `/proc` ended all emulation | mended |
 | [unmounted-share-looks-empty](unmounted-share-looks-empty.md) | A share that was not mounted again looked empty | mended |
 | [unpadded-layer-refused](unpadded-layer-refused.md) | A layer with no padding was refused | mended |
+| [unreadable-parity-hangs-a-drain](unreadable-parity-hangs-a-drain.md) | A disk that fails reads hangs a drain | mended |
+| [unreadable-parity-hangs-a-shutdown](unreadable-parity-hangs-a-shutdown.md) | A disk that fails reads hangs a shutdown | mended |
+| [unreadable-parity-is-made-for-ever](unreadable-parity-is-made-for-ever.md) | A disk that fails reads gets the second parity for ever | mended |
 | [unsearchable-folder-stops-client](unsearchable-folder-stops-client.md) | A folder that could not be searched stopped the client | mended |
 | [used-container-keeps-a-socket](used-container-keeps-a-socket.md) | A container on a `--disk` kept a socket at `etc/hosts` | mended |
 | [vcpu-on-two-nodes-after-a-repair](vcpu-on-two-nodes-after-a-repair.md) | Two nodes ran one vCPU after a repair | mended |

@@ -25,7 +25,6 @@ make up the difference, recovery takes that thirty-second of the disk from anoth
 **What it cannot see,** when the writer has ended before it read the block:
 - a loss in a copy that still has format 1 or 2;
 - a loss within the same 512 KiB as a change that a loss of power interrupted;
-- a loss whose total also has an unreadable block, a damaged block of the last change, or some sixty damaged blocks, since those could explain any difference;
-- a loss that takes the header back too, on a disk other than the last. Only the last has a stamp.
+- a loss whose total also has an unreadable block, a damaged block of the last change, or some sixty damaged blocks, since those could explain any difference.
 
 **Test.** `tests/defects/host-disks/lost-write-with-its-checksum`, and `crates/runtime/disk/tests/lost_writes.rs` for first writes, discards, fills, recovery and resuming.
