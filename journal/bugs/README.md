@@ -280,7 +280,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [cp-from-folders-empties-the-users-input](cp-from-folders-empties-the-users-input.md) | `cp` from a kept disk emptied the user's own input | mended |
 | [cp-waits-for-a-containers-share](cp-waits-for-a-containers-share.md) | `cp` waited for a client | mended |
 | [damaged-layer-passes](damaged-layer-passes.md) | A damaged layer gave old or changed bytes | mended |
-| [damaged-parity-fails-suspend](damaged-parity-fails-suspend.md) | A suspension before the scrub has found damage | mended |
+| [damaged-parity-fails-suspend](damaged-parity-fails-suspend.md) | A suspension before the scrub has found damage | no bug |
 | [damaged-second-parity-kills-at-suspend](damaged-second-parity-kills-at-suspend.md) | Damage to the second parity ends nodes at a suspension | mended |
 | [dead-parity-disk-goes-unnoticed](dead-parity-disk-goes-unnoticed.md) | A dead disk under the second parity goes unnoticed | mended |
 | [deleted-files-keep-their-room](deleted-files-keep-their-room.md) | Deleted files keep their room on the nodes | **open** |
