@@ -2,7 +2,7 @@
 
 ## Separate reviews
 
-Four reviews hunted for new bugs, for 35 to 45 minutes each. Four more then read the fixes and tried to break them, for 10 to 25. Each find has [its account](bugs/README.md).
+Four reviews hunted for new bugs, for 33 to 45 minutes each. Four more then read the fixes and tried to break them, for 9 to 23. Each find has [its account](bugs/README.md).
 
 | A review of | Finds | Of those, brought in by a fix |
 |---|---|---|
