@@ -465,7 +465,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [run-outlives-its-key](run-outlives-its-key.md) | No command could end a run whose cluster's key was gone | mended |
 | [run-removes-users-folder](run-removes-users-folder.md) | A second run removed a folder of the user's from the state folder | mended |
 | [drain-after-a-resume-in-chunks](drain-after-a-resume-in-chunks.md) | In chunks, one wait can span a resume and a drain | **open** |
-| [parity-returns-to-a-hung-disk](parity-returns-to-a-hung-disk.md) | A second parity is put back on the disk that hangs | mended |
+| [parity-returns-to-a-hung-disk](parity-returns-to-a-hung-disk.md) | A second parity is put back on the disk that hangs | **open** |
 | [second-drain-lacks-room](second-drain-lacks-room.md) | On small folders, a rolling upgrade stops at its second drain | **open** |
 | [shared-cores-taken-for-a-slow-link](shared-cores-taken-for-a-slow-link.md) | `thrashing-lines` reaches no scout when two runs share four cores | **open** |
 | [sizeless-input-is-empty](sizeless-input-is-empty.md) | An `--in` file with no true size arrived empty | mended |

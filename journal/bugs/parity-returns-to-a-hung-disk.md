@@ -8,3 +8,6 @@ In two runs of the twelfth the longest wait was 3.4 s.
 **Fix.** As for [hung-disk-gets-parity-again](hung-disk-gets-parity-again.md), which has the cost too.
 
 **Test.** `tests/defects/stalls/parity-returns-to-a-hung-disk`. It fails on a broken promise, or if the parity is given up more than ten times.
+
+**Its script is open again,** for another cause. In one run of two, 71 lines and answers left in 7.3 s without protection, after two nodes had lost power just after the hang. That was not traced.
+It may be the gate that [opens where new parity has no room](stdout-on-two-nodes.md), after a claim that came late.
