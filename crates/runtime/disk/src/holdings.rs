@@ -62,15 +62,13 @@ impl Holdings {
         for copy in layout::copies(folder, run)? {
             let files = (0..).map(|disk| layout::sums_path(&copy, disk)).take_while(|path| path.exists());
             let stamps = Vec::from_iter(files.map(|path| read_stamp(&path)));
-            holdings.furthest = stamps.iter().flatten().copied().fold(holdings.furthest, Stamp::merge);
-            if let Ok(Some(seal)) = layout::load_seal(folder, &copy) {
-                let last = seal.catalog.disks.len().checked_sub(1);
-                // A copy has got as far as its oldest disk. In formats 1 and 2 only the last has a stamp.
-                let stamped = stamps.iter().flatten().copied().filter(|&it| it != Stamp::default());
-                let oldest = |last| [last].into_iter().chain(stamped).min_by_key(|it: &Stamp| it.synced);
-                let stamp = last.and_then(|last| *stamps.get(last)?).and_then(oldest);
-                holdings.copies.push(SealedCopy { stamp, seal });
-            }
+            let seal = layout::load_seal(folder, &copy).ok().flatten();
+            let stamp = seal.as_ref().and_then(|seal| oldest(stamps.get(..seal.catalog.disks.len())?));
+            let latest = stamps.into_iter().flatten().fold(Stamp::default(), Stamp::merge);
+            // A change that has stamped only some disks was cut short. If it was not, the next one calls it confirmed.
+            holdings.furthest =
+                holdings.furthest.merge(Stamp { synced: stamp.unwrap_or(latest).synced, ..latest });
+            holdings.copies.extend(seal.map(|seal| SealedCopy { stamp, seal }));
         }
         Ok(holdings)
     }
@@ -125,4 +123,10 @@ impl Holdings {
         };
         belongs && synced >= self.furthest.confirmed
     }
+}
+
+/// A copy has got as far as its oldest disk. In formats 1 and 2 only the last has a stamp.
+fn oldest(stamps: &[Option<Stamp>]) -> Option<Stamp> {
+    let stamped = stamps.iter().flatten().copied().filter(|&it| it != Stamp::default());
+    [(*stamps.last()?)?].into_iter().chain(stamped).min_by_key(|it| it.synced)
 }
