@@ -42,6 +42,20 @@ if [ -e "$folder" ] || [ -L "$folder" ]; then
     [ -z "$open" ] || { say "$open is a link, or another user has it or can write in it"; exit 125; }
 fi
 
+[ -z "$is_resuming" ] || [[ -e $folder/scratch && -e $folder/state/run.json ]] || { say "$folder holds no job to resume"; exit 125; }
+
+# A job that was requeued still has the arguments of `spanvm run`.
+resume_flags=()
+for argument; do
+    case $argument in
+    --) break ;;
+    --new-stdin | --moved) resume_flags+=("$argument") ;;
+    -d | --detach) say "--detach cannot be used here, since the nodes end with this script"; exit 125 ;;
+    esac
+done
+
+is_at_stage() { grep -qs "\"stage\": \"$1\"" "$folder/state/run.json"; }
+
 # fact SERVER NAME: prints one of the things that Slurm knows of a server.
 fact() { scontrol show node "$1" | grep -oP "\b$2=\K\S+"; }
 
@@ -147,7 +161,6 @@ if [ -e "$folder/scratch" ] && [ -n "$is_resuming${SLURM_RESTART_COUNT:-}" ]; th
     mv "$folder/next/cluster.toml" "$folder/"
     rm -r "$folder/next"
 else
-    [ -z "$is_resuming" ] || { say "$folder holds no job to resume"; exit 125; }
     "$spanvm" init "$folder" --cluster "$cluster" >/dev/null
     echo "${SPANVM_SCRATCH:-/var/tmp}/spanvm-$SLURM_JOB_ID-$SRANDOM" >"$folder/scratch"
 fi
@@ -166,15 +179,8 @@ done
 
 verb=run
 if [ -n "$is_resuming" ]; then
-    # A job that was requeued still has the arguments of `spanvm run`.
-    verb=resume flags=()
-    for argument; do
-        case $argument in
-        --) break ;;
-        --new-stdin | --moved) flags+=("$argument") ;;
-        esac
-    done
-    set -- "${flags[@]}"
+    verb=resume
+    set -- "${resume_flags[@]}"
 fi
 # The client has a session of its own, so that it hears Ctrl-C once, through the trap: a second signal would force.
 setsid "$spanvm" "$verb" --config "$folder/cluster.toml" --state "$folder/state" "$@" <&0 &
@@ -191,7 +197,12 @@ done
 wait "$client" || status=$?
 trap '' USR1
 
-if grep -qs '"stage": "Suspended"' "$folder/state/run.json"; then
+# A client that met an error leaves the guest waiting, and the nodes end with this job.
+if is_at_stage Started; then
+    [ "$status" != 0 ] || status=125
+    timeout "$suspend_s" "$spanvm" suspend --state "$folder/state" || :
+fi
+if is_at_stage Suspended; then
     stop_nodes
     if [ -n "$is_out_of_time" ] && requeue; then
         say "the guest is suspended, and the job is back in the queue"
@@ -208,15 +219,15 @@ if grep -qs '"holds_results": true' "$folder/state/run.json"; then
     "$spanvm" cp --state "$folder/state" /job/out "$folder/out" && say "what was in /job/out is now in $folder/out"
 fi
 # Until a run has ended, its replicas may be the only copies of what it wrote to --disk.
-[ ! -e "$folder/state/run.json" ] || grep -qs '"stage": "Ended"' "$folder/state/run.json" || keep_replicas=1
+[ ! -e "$folder/state/run.json" ] || is_at_stage Ended || keep_replicas=1
 stop_nodes
 
 if [ -n "$keep_replicas" ]; then
     say "the nodes' replicas stay in $scratch-* on each server, for \`spanvm cp --from\` and \`spanvm recover-disk --from\`"
 else
-    # Only spanvm frees a replica, so a folder that still has one stays.
+    # Only spanvm frees a replica or a share, so a folder that still has one stays.
     # shellcheck disable=SC2016
-    remove='for seal in "$0"/disks/*/copy-*/seal.json; do [ ! -e "$seal" ] || exit; done; rm -rf "$0"'
+    remove='for kept in "$0"/disks/*/copy-*/seal.json "$0"/disks/*/share; do [ ! -e "$kept" ] || exit; done; rm -rf "$0"'
     for rank in "${!servers[@]}"; do
         "${on[@]}" "${servers[rank]}" --immediate=10 sh -c "$remove" "$(scratch_of "$rank")" &>>"$folder/cleanup.log" ||
             say "$(scratch_of "$rank") stays on ${servers[rank]}"

@@ -72,7 +72,7 @@ pub fn resume(
         generation::create_files(state, &run)?;
         let mut nodes = LocalNodes::of(state);
         restore(state, &run, &mut nodes, &snapshot).inspect_err(|_| nodes.kill())?;
-    } else if run.stage == Stage::Suspended {
+    } else if matches!(run.stage, Stage::Suspended | Stage::Started) {
         state.save_run(&Run { stage: Stage::Started, ..run })?;
     }
     drop(lock);

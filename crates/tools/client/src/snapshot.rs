@@ -20,7 +20,7 @@ use spanvm_transport::{Keys, RESUMABLE_VERSIONS};
 use spanvm_units::{NodeId, ViewId};
 
 use crate::fanout::fan_out;
-use crate::state::{Run, Stage};
+use crate::state::{Nodes, Run, Stage};
 use crate::{Error, StateFolder, load_keys, replicas};
 
 /// With a view, the name of an empty file in the state folder. Any number of commands can add one at once.
@@ -52,7 +52,10 @@ impl Snapshot {
         let folders = folders.into_iter().filter(|_| run.is_local());
         let mut reports =
             Vec::from_iter(folders.map(|it| (ShareReport::of(&it.0, run.id), Place::Folder(it))));
-        let answers = ask(replicas::remote_nodes(state, run), &load_keys(&run.keys)?, run.id);
+        let mut addresses = Vec::from_iter(replicas::remote_nodes(state, run));
+        // Where a folder has been copied, the server that the user has named gets the guest.
+        addresses.sort_by_key(|it| !matches!(&run.nodes, Nodes::Cluster(named) if named.contains(it)));
+        let answers = ask(addresses, &load_keys(&run.keys)?, run.id);
         let has_silence = !run.is_local() && answers.iter().any(Option::is_none);
         reports.extend(answers.into_iter().flatten());
         let snapshot = Self::judge(reports, spent_through(state)?, has_silence)?;
