@@ -1,12 +1,16 @@
-# On small folders, a rolling upgrade stops at its second drain
+# On small folders, a rolling upgrade stopped at its second drain
 
-**This bug is open.** Nothing is lost, and the guest runs on.
+**Who found it.** The twelfth outside check's `upgrade`, whose four folders each hold one and a half replicas and 40 MiB.
 
-**How it showed.** In the twelfth check's `upgrade`, whose four folders each hold one and a half replicas and 40 MiB. The first node was drained and came back.
-The second drain exited with 125 after 20 views, and said that there was no room for the move.
+**How it showed.** The first node was drained and came back. The second drain exited with 125, and said that there was no room for the move.
 
-**Cause.** Not traced. The client said that the new parity was not made, since the folder of the node that came back was full or hung.
+**Cause.** Both files kept what the first drain and the join had reserved, 78 and 43 MiB, and neither could lend it to the other.
+With that mended, one run in three still failed, at the fourth drain. Reading gave two causes, which were not told apart. A replica that was being filled
+counted twice: as owed in full, and as missing from the free space. And after a refused claim the log took the node to have no room until its next heartbeat.
+A drain that was reviewed in either moment was called off.
 
-**Fix.** None was tried.
+**Fix.** Room is [given back](../giving-room-back.md). What a fill has taken of a node's own folder is no longer owed. A node that refuses a claim reports its true room at once.
 
-**Test.** `tests/defects/cluster/second-drain-lacks-room`, an expected failure.
+**Test.** `tests/defects/cluster/second-drain-lacks-room`.
+
+**Cost.** During a fill, a node lists its folder some ten times a second.

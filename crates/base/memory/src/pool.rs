@@ -234,6 +234,11 @@ impl Pool {
         self.spill.file.as_deref()
     }
 
+    /// Gives back the block of one free frame of the file, if that has more than so many pages. Says whether it did.
+    pub fn retire_frame_beyond(&self, pages: usize) -> io::Result<bool> {
+        self.spill.retire_beyond(pages)
+    }
+
     fn allocate_from(&self, bank: &Bank) -> Frame {
         bank.take().unwrap_or_else(|| self.spill.allocate(self.cache_pages(), bank))
     }

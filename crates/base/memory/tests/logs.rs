@@ -98,3 +98,24 @@ fn disk_that_fails_reads_again_is_unfit() {
         assert_eq!(logs.is_unfit(), is_again);
     }
 }
+
+#[test]
+fn file_shrinks_to_its_goal_while_logs_at_its_end_are_appended_to() {
+    let (file, goal_bytes) = (quick_file(), 2 * LIMIT_BYTES as u64);
+    let logs = LogFile::start(file, BACKLOG_BYTES).unwrap();
+    logs.file().unwrap().reserve(32 * LIMIT_BYTES as u64).unwrap();
+    let filled = |_| {
+        let mut log = Log::new(&logs, BLOCK_BYTES, compact);
+        (0..100_000).for_each(|_| append(&mut log, 1));
+        log
+    };
+    let mut kept = Vec::from_iter((0..16).map(filled)).split_off(14);
+    let shrink = || while logs.shrink_towards(goal_bytes).unwrap() {};
+    std::thread::scope(|scope| {
+        scope.spawn(|| (0..1_000_000).for_each(|_| append(&mut kept[0], 1)));
+        shrink();
+    });
+    shrink();
+    assert_eq!(logs.file().unwrap().held_bytes(), goal_bytes);
+    assert!(kept.iter().map(|log| sum(&log.read().unwrap())).eq([1_100_000, 100_000]));
+}

@@ -319,3 +319,25 @@ fn no_store_is_lost_while_frames_come_and_go() {
     };
     assert_eq!(on_both_hosts(test), [""; 0]);
 }
+
+#[test]
+fn free_frames_give_their_blocks_back_and_the_rest_can_still_be_mended() {
+    let stops = on_both_hosts(|| {
+        let file = tempfile::tempfile_in("/dev/shm").unwrap();
+        let (pool, mut frames) = spill(&file);
+        let freed = || (0..SPILLED).filter(|number| number % 3 != 0);
+        freed().for_each(|number| pool.free(frames[number]));
+        while pool.retire_frame_beyond(0).unwrap() {}
+        let (spill_file, kept) = (pool.spill_file().unwrap(), SPILLED.div_ceil(3));
+        assert_eq!((spill_file.held_bytes(), pool.usage().spilled_pages), (kept as u64 * PAGE, kept));
+        spill_file.reserve(SPILLED as u64 * PAGE).unwrap();
+        assert_eq!(spill_file.held_bytes(), SPILLED as u64 * PAGE);
+        for number in freed() {
+            frames[number] = pool.allocate_zeroed();
+            frames[number].store::<8>(8, number as u64);
+        }
+        file.write_all_at(b"damage", 3 * PAGE).unwrap();
+        (0..2).for_each(|_| check(&frames));
+    });
+    assert!(stops.is_empty(), "{stops:?}");
+}

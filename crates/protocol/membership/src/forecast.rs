@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use spanvm_units::{MIN_PROTECTED_MEMBERS, NodeId, Room, Stripe, View};
+use spanvm_units::{MIN_PROTECTED_MEMBERS, Member, NodeId, Room, Stripe, View};
 
 use crate::planner::Planner;
 use crate::stripes::leaves_ample_room;
@@ -47,6 +47,8 @@ pub struct Aftermath {
     /// The most that any node keeps on disk until a new node has taken the lost one's place. Slabs move then, and the old
     /// parity and the new exist together.
     pub most_file_pages: u64,
+    /// The most that a node's files and its share of a snapshot take together, while one node after another is lost and replaced.
+    pub suspended_pages: u64,
 }
 
 /// A view, by its fullest member.
@@ -74,24 +76,52 @@ pub fn layout_of(view: &View) -> Layout {
 /// What would follow a loss in a first view, unless that would end the guest.
 pub fn aftermath_of(view: &View) -> Option<Aftermath> {
     let victims = view.members.iter().take(MOST_VICTIMS_TRIED).filter(|_| view.shape.protect);
-    victims.map(|member| aftermath_of_losing(view, member.id)).reduce(|a, b| Aftermath {
+    let suspended_pages = most_suspended_pages(view, victims.clone());
+    victims.map(|member| aftermath_of_losing(view, member, suspended_pages)).reduce(|a, b| Aftermath {
+        suspended_pages,
         layout: std::cmp::max_by_key(a.layout, b.layout, |it| (it.room.file_pages, it.room.ram_pages())),
         traffic_pages: a.traffic_pages.max(b.traffic_pages),
         most_file_pages: a.most_file_pages.max(b.most_file_pages),
     })
 }
 
-fn aftermath_of_losing(view: &View, lost: NodeId) -> Aftermath {
-    let (mut planner, mut rest) = (Planner::new(view), view.successor(true));
-    let mut replacements: Vec<_> = rest.members.extract_if(.., |member| member.id == lost).collect();
-    let mut after = planner.fail_over(rest, &[lost], &[]);
-    let (layout, traffic_pages) = (layout_of(&after), busiest_link_pages(&after));
-    let mut most_file_pages = layout.disk_pages;
-    while let Some(next) = planner.plan(after.successor(true), &std::mem::take(&mut replacements)) {
-        most_file_pages = most_file_pages.max(layout_of(&next).disk_pages);
-        after = next;
+fn aftermath_of_losing(view: &View, lost: &Member, suspended_pages: u64) -> Aftermath {
+    let views = lose_and_replace(&mut Planner::new(view), view, lost);
+    let most_file_pages = views.iter().map(|view| layout_of(view).disk_pages).fold(0, u64::max);
+    let (layout, traffic_pages) = (layout_of(&views[0]), busiest_link_pages(&views[0]));
+    Aftermath { layout, traffic_pages, most_file_pages, suspended_pages }
+}
+
+/// Repairs leave narrower stripes than the first view had, and so more parity. A suspension waits until nothing moves.
+///
+/// Frames stay where they were put, so a spill file counts at its largest.
+fn most_suspended_pages<'a>(first: &View, victims: impl Iterator<Item = &'a Member>) -> u64 {
+    let (mut planner, mut view, mut most) = (Planner::new(first), first.clone(), 0);
+    let mut largest_files = BTreeMap::<NodeId, u64>::new();
+    for victim in victims {
+        let views = lose_and_replace(&mut planner, &view, victim);
+        for (step, view) in views.iter().enumerate() {
+            for (node, room) in view.rooms() {
+                let file_pages = largest_files.entry(node).or_default();
+                *file_pages = room.most_file_pages().max(*file_pages);
+                if step == 0 || step + 1 == views.len() {
+                    most = most.max(*file_pages + room.log_pages + room.snapshot_pages());
+                }
+            }
+        }
+        view = views.into_iter().next_back().expect("a loss makes a view");
     }
-    Aftermath { layout, traffic_pages, most_file_pages }
+    most
+}
+
+/// The view that follows a loss, and then those that take in a node like the lost one.
+fn lose_and_replace(planner: &mut Planner, view: &View, lost: &Member) -> Vec<View> {
+    let (mut rest, mut joiners) = (view.successor(true), vec![*lost]);
+    rest.members.retain(|member| member.id != lost.id);
+    rest.replicas.iter_mut().for_each(|replica| replica.seeded = true);
+    let after = planner.fail_over(rest, &[lost.id], &[]);
+    let next = |view: &View| planner.plan(view.successor(true), &std::mem::take(&mut joiners));
+    std::iter::successors(Some(after), next).collect()
 }
 
 /// The most that a member sends or receives to make a view whole.

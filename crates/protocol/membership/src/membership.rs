@@ -265,6 +265,10 @@ impl Membership {
         self.claim.handle_answer(view, is_met);
         if let Some(request) = self.news_of_claim().filter(|_| self.departure.is_none()) {
             self.ask_leader(request);
+            if !is_met {
+                // Until the log hears this it counts on no room here, and would call a drain off for that.
+                self.ask_leader(Body::SpillRoom(self.me.spill_pages));
+            }
             self.settle(false);
         }
     }

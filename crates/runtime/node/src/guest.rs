@@ -233,6 +233,13 @@ impl Guest {
         self.engine.begin_share(view)
     }
 
+    /// Has the files of memory give back all the room that they can, for a share of a held view. Yields as that goes on.
+    pub fn make_room_for_share(&self, view: &View) -> impl Iterator<Item = ()> + use<> {
+        let (saver, steps) = mpsc::sync_channel(1);
+        let _ = self.host.claims.send(Claim::of(view, &self.host.setup.me).for_saver(saver));
+        steps.into_iter()
+    }
+
     /// The share's next record, unless there are no more.
     pub fn continue_share(&self, cursor: &mut ShareCursor) -> Result<Option<Vec<u8>>, ViewEnded> {
         self.engine.continue_share(cursor)

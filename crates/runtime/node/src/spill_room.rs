@@ -3,21 +3,23 @@
 //! The node tells the log how much there is, and no view asks for more. Room that the replicas were promised does not count.
 //! What a view does ask for is allocated as the view begins, so that neither a replica nor anything else on that disk can take it. New parity is made only once
 //! the log has heard that this went well. This has a thread of its own, since the disk may hang.
+//!
+//! What a view no longer asks for is given back. Only the spill file's free frames are kept, for bursts, until a snapshot needs their room.
 
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
-use std::sync::mpsc::Receiver;
-use std::time::Duration;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{Receiver, SyncSender};
+use std::time::{Duration, Instant};
 
 use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit};
 use spanvm_capacity::free_disk_bytes;
 use spanvm_disk::Disks;
 use spanvm_engine::Engine;
-use spanvm_memory::SpillFile;
-use spanvm_units::{Member, NodeId, PAGE_BYTES, View, ViewId};
+use spanvm_memory::{Pool, SpillFile};
+use spanvm_units::{Load, Member, NodeId, PAGE_BYTES, View, ViewId};
 
 const INTERVAL: Duration = Duration::from_millis(250);
 /// One part in so many of the free space is left for records, the log, and what changes between two looks.
@@ -41,24 +43,82 @@ pub(crate) struct Claim {
     pages: u64,
     /// What it asks of the file of logs.
     log_pages: u64,
+    /// The logs that are becoming slabs, and keep their room meanwhile.
+    inherited_log_pages: u64,
     /// The members that have their folders on this file system.
     sharers: Vec<NodeId>,
+    /// This node, if the view fills a replica in its folder.
+    filled_node: Option<NodeId>,
     /// If so, the log decides whether the guest goes on without a node whose file fails, or waits for it.
     can_fail_over: bool,
+    /// Whoever waits to save a share of the view. It hears of each step in giving room back, and is dropped after the last.
+    saver: Option<SyncSender<()>>,
 }
 
 impl Claim {
     pub fn of(view: &View, me: &Member) -> Self {
         let (planned_pages, pages, log_pages) =
             view.room(me.id).map_or((0, 0, 0), |it| (it.file_pages, it.most_file_pages(), it.log_pages));
+        let mut inherited = Load::default();
+        for parity in view.inheritances.iter().map(|it| &it.from).filter(|it| it.holder == me.id) {
+            inherited.add_parity(view.shape, parity.code, view.shape.slab_pages.into());
+        }
         Self {
             view: view.id,
             planned_pages,
             pages,
             log_pages,
+            inherited_log_pages: inherited.log_pages,
             sharers: neighbours(me, &view.members).chain([me.id]).collect(),
+            filled_node: view.replica(me.id).filter(|it| !it.seeded).map(|it| it.node),
             can_fail_over: view.shape.protect,
+            saver: None,
         }
+    }
+
+    pub fn for_saver(self, saver: SyncSender<()>) -> Self {
+        Self { saver: Some(saver), ..self }
+    }
+
+    /// Gives back what the files hold beyond the claim, for an interval at most. Says whether more may be left.
+    ///
+    /// A step that fails has harmed nothing, and is tried again at the next call.
+    fn give_back(&mut self, pool: &Pool, file: &SpillFile) -> bool {
+        let [file_bytes, log_bytes] =
+            [self.pages, self.log_pages + self.inherited_log_pages].map(|pages| pages * PAGE_BYTES as u64);
+        let began = Instant::now();
+        while file.shorten_towards(file_bytes).unwrap_or(false)
+            || pool.logs().shrink_towards(log_bytes).unwrap_or(false)
+            || self.saver.is_some() && pool.retire_frame_beyond(self.pages as usize).unwrap_or(false)
+        {
+            if began.elapsed() > INTERVAL {
+                self.saver.iter().for_each(|saver| _ = saver.try_send(()));
+                return true;
+            }
+        }
+        self.saver = None;
+        false
+    }
+}
+
+/// A replica that is being filled here. It is owed all of its room until it is sealed, although it has taken some.
+struct Fill {
+    node: NodeId,
+    /// When it began.
+    owed_bytes: u64,
+    folder_bytes: u64,
+}
+
+impl Fill {
+    fn begin(node: NodeId, disks: &Disks, folder: &Path) -> Option<Self> {
+        Some(Self { node, owed_bytes: disks.owed_bytes(&[node]), folder_bytes: used_bytes(folder).ok()? })
+    }
+
+    /// What it has taken, unless it is over.
+    fn taken_bytes(&self, disks: &Disks, folder: &Path) -> Option<u64> {
+        let is_open = disks.owed_bytes(&[self.node]) >= self.owed_bytes.max(disks.copy_bytes());
+        let grown_bytes = is_open.then(|| used_bytes(folder).ok())??.saturating_sub(self.folder_bytes);
+        Some(grown_bytes.min(disks.copy_bytes()))
     }
 }
 
@@ -105,12 +165,19 @@ impl SpillRoom {
         if claim.can_fail_over {
             pool.wait_out_failures();
         }
-        let (mut was_met, mut answered) = (true, None);
+        let (mut was_met, mut answered, mut fill) = (true, None, None);
         // The free space that the last refused claim would have needed.
         let mut lacked_bytes = 0;
         loop {
             let is_new = answered.replace(claim.view) != Some(claim.view);
-            let (sharers, owed_bytes) = (claim.sharers.len(), disks.owed_bytes(&claim.sharers));
+            if is_new {
+                fill = claim.filled_node.and_then(|node| Fill::begin(node, disks, &self.folder));
+            }
+            let (sharers, nodes) = (claim.sharers.len(), claim.sharers.clone());
+            let owed_bytes = || {
+                let taken_bytes = fill.as_ref().and_then(|it| it.taken_bytes(disks, &self.folder));
+                disks.owed_bytes(&nodes).saturating_sub(taken_bytes.unwrap_or(0))
+            };
             let wanted = [(file, claim.pages), (logs, claim.log_pages)]
                 .map(|(file, pages)| (file, pages * PAGE_BYTES as u64));
             let bytes = if self.outlasts_ram(sharers) { 0 } else { wanted[0].1 + wanted[1].1 };
@@ -120,7 +187,8 @@ impl SpillRoom {
                     // In case the disk hangs.
                     pool.set_file_room(0, 0);
                 }
-                outcome = self.take(wanted, owed_bytes);
+                while lacking_bytes(wanted) > self.free_bytes(owed_bytes()) && claim.give_back(&pool, file) {}
+                outcome = self.take(wanted, owed_bytes());
             }
             if let Some(error) = outcome.as_ref().err().filter(|_| was_met) {
                 tracing::warn!(
@@ -131,15 +199,15 @@ impl SpillRoom {
             was_met = outcome.is_ok();
             // The free space does not show a quota, so a refusal has the last word.
             let pages = match outcome {
-                Ok(()) => self.pages(held_bytes(), owed_bytes, sharers),
+                Ok(()) => self.pages(held_bytes(), owed_bytes(), sharers),
                 Err(error) if is_out_of_room(&error) => {
                     lacked_bytes = lacking_bytes(wanted);
                     rounded_pages(held_bytes())
                 }
                 Err(_) => 0,
             };
-            // Neither file can lend the other its idle blocks. While those counted, the refused view would be planned again.
-            let is_short = self.free_bytes(owed_bytes) < lacked_bytes;
+            // Neither file can lend the other the blocks that it keeps beyond its claim. While those counted, the refused view would be planned again.
+            let is_short = self.free_bytes(owed_bytes()) < lacked_bytes;
             let idle_pages = if is_short { idle_bytes(wanted) / PAGE_BYTES as u64 } else { 0 };
             let is_unfit = pool.logs().is_unfit();
             engine.set_spill_room(if is_unfit {
@@ -152,8 +220,11 @@ impl SpillRoom {
             if is_new {
                 engine.handle_claim(claim.view, was_met && !is_unfit);
             }
-            let next = claims.recv_timeout(INTERVAL).into_iter().chain(claims.try_iter());
-            claim = next.last().unwrap_or(claim);
+            let pause = if claim.give_back(&pool, file) { Duration::ZERO } else { INTERVAL };
+            for next in claims.recv_timeout(pause).into_iter().chain(claims.try_iter()) {
+                // A saver may come after its view has ended.
+                claim = std::cmp::max_by_key(claim, next, |it| (it.view, it.saver.is_some()));
+            }
         }
     }
 
@@ -175,6 +246,17 @@ impl SpillRoom {
     fn outlasts_ram(&self, sharers: usize) -> bool {
         self.budgets_in_ram.is_some_and(|budgets| budgets < sharers as u64)
     }
+}
+
+/// What the named files below a folder take.
+fn used_bytes(folder: &Path) -> io::Result<u64> {
+    let bytes = |entry: fs::DirEntry| match entry.metadata() {
+        Ok(found) if found.is_dir() => used_bytes(&entry.path()),
+        found => found.map(|found| found.blocks() * 512),
+    };
+    let unless_gone =
+        |error: io::Error| if error.kind() == io::ErrorKind::NotFound { Ok(0) } else { Err(error) };
+    fs::read_dir(folder)?.map(|entry| entry.and_then(bytes).or_else(unless_gone)).sum()
 }
 
 fn lacking_bytes(wanted: [(&SpillFile, u64); 2]) -> u64 {

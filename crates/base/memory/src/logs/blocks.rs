@@ -1,5 +1,8 @@
 //! A file of equal blocks, each with a checksum that stays in RAM.
+//!
+//! The file has a *goal* for its length. A block beyond that is taken only if all before it are in use, so that the file can shrink.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
@@ -15,13 +18,18 @@ use crate::spill::checksum_of;
 pub(super) struct Blocks {
     pub file: Option<SpillFile>,
     pub block_bytes: OnceLock<usize>,
+    /// Held while the file is written or shortened, and taken before `space`, which is never held across a system call.
+    length: Mutex<()>,
     space: Mutex<Space>,
 }
 
 #[derive(Default)]
 struct Space {
     blocks: u32,
+    goal: Option<u32>,
+    /// The free blocks before the goal, and the rest.
     free: Vec<u32>,
+    surplus: BTreeSet<u32>,
     ram: Vec<u8>,
 }
 
@@ -41,11 +49,12 @@ impl Blocks {
     }
 
     pub fn write(&self, bytes: &[u8]) -> io::Result<Block> {
+        let _length = self.length.lock();
         let block = Block { number: self.space.lock().take(), checksum: checksum_of(bytes) };
         let offset = self.offset_of(&block);
         if let Some(file) = &self.file {
             let written = file.as_file().write_all_at(bytes, offset as u64);
-            written.inspect_err(|_| self.space.lock().free.push(block.number))?;
+            written.inspect_err(|_| self.space.lock().give_back(block.number))?;
         } else {
             let ram = &mut self.space.lock().ram;
             ram.resize(ram.len().max(offset + bytes.len()), 0);
@@ -79,7 +88,37 @@ impl Blocks {
 
     /// They are taken again in the same order, so that neighbours stay together.
     pub fn free(&self, blocks: &mut Vec<Block>) {
-        self.space.lock().free.extend(blocks.drain(..).rev().map(|block| block.number));
+        let mut space = self.space.lock();
+        blocks.drain(..).rev().for_each(|block| space.give_back(block.number));
+    }
+
+    /// Sets the goal, and gives back the last of the free blocks beyond it. Says whether there were any.
+    pub fn shorten_towards(&self, bytes: u64) -> io::Result<bool> {
+        let block_bytes = || self.block_bytes.get().map_or(0, |&it| it as u64);
+        let least_bytes = || bytes.max(u64::from(self.space.lock().trim()) * block_bytes());
+        self.space.lock().set_goal(bytes.checked_div(block_bytes()).and_then(|it| it.try_into().ok()));
+        // A writer may hang with its disk, so nobody waits for one needlessly.
+        let Some(file) = self.file.as_ref().filter(|it| it.is_longer_than(least_bytes())) else {
+            return Ok(false);
+        };
+        let _length = self.length.lock();
+        file.shorten_towards(least_bytes())
+    }
+
+    /// Whether a block beyond the goal could move to a free one before it.
+    pub fn can_pack(&self) -> bool {
+        let space = self.space.lock();
+        !space.free.is_empty() && space.goal.is_some_and(|goal| space.blocks > goal)
+    }
+
+    /// Moves a block there, if it is such a one. Says whether it did. After an error the block is where it was.
+    pub fn pack(&self, block: &mut Block) -> io::Result<bool> {
+        if !self.space.lock().is_surplus(block.number) || !self.can_pack() {
+            return Ok(false);
+        }
+        let moved = self.write(&self.read(std::slice::from_ref(block))?)?;
+        self.space.lock().give_back(std::mem::replace(block, moved).number);
+        Ok(true)
     }
 
     fn read_ahead(&self, offset: usize, length: usize) {
@@ -97,9 +136,32 @@ impl Blocks {
 
 impl Space {
     fn take(&mut self) -> u32 {
-        self.free.pop().unwrap_or_else(|| {
+        self.free.pop().or_else(|| self.surplus.pop_first()).unwrap_or_else(|| {
             self.blocks += 1;
             self.blocks - 1
         })
+    }
+
+    fn is_surplus(&self, number: u32) -> bool {
+        self.goal.is_some_and(|goal| number >= goal)
+    }
+
+    fn give_back(&mut self, number: u32) {
+        if self.is_surplus(number) { _ = self.surplus.insert(number) } else { self.free.push(number) }
+    }
+
+    fn set_goal(&mut self, goal: Option<u32>) {
+        if std::mem::replace(&mut self.goal, goal) != goal {
+            let (free, surplus) = (std::mem::take(&mut self.free), std::mem::take(&mut self.surplus));
+            surplus.into_iter().rev().chain(free).for_each(|number| self.give_back(number));
+        }
+    }
+
+    /// Forgets the surplus at the end, and returns how many blocks are left.
+    fn trim(&mut self) -> u32 {
+        while self.blocks > 0 && self.surplus.remove(&(self.blocks - 1)) {
+            self.blocks -= 1;
+        }
+        self.blocks
     }
 }

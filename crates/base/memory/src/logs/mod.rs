@@ -20,6 +20,7 @@ use parking_lot::{Condvar, Mutex};
 
 use self::blocks::{Block, Blocks};
 use crate::SpillFile;
+use crate::spill::SHRINK_STEP_BYTES;
 
 /// The writer is not woken for less.
 const LEAST_BATCH_BYTES: usize = 256 << 10;
@@ -105,6 +106,24 @@ impl LogFile {
         self.blocks.file.as_ref()
     }
 
+    /// Takes a step towards a file of so many bytes: cuts off its end, or moves blocks away from there. Says whether there was one.
+    pub fn shrink_towards(&self, bytes: u64) -> io::Result<bool> {
+        let is_shorter = self.blocks.shorten_towards(bytes)?;
+        if is_shorter || !self.blocks.can_pack() {
+            return Ok(is_shorter);
+        }
+        let (logs, mut moved_bytes) = (self.unscrubbed.lock().clone(), 0);
+        for log in logs.iter().filter_map(Weak::upgrade) {
+            for block in log.written.lock().iter_mut() {
+                moved_bytes += u64::from(self.blocks.pack(block)?) * self.blocks.block_bytes() as u64;
+            }
+            if moved_bytes >= SHRINK_STEP_BYTES {
+                break;
+            }
+        }
+        Ok(moved_bytes > 0)
+    }
+
     /// Whether a log that has not been dropped lacks some of its records.
     pub fn has_lost_a_log(&self) -> bool {
         self.lost_logs.load(SeqCst) > 0
@@ -120,9 +139,11 @@ impl LogFile {
     pub fn scrub(&self, mut bytes: usize, may_lose: impl Fn() -> bool) {
         let logs = self.unscrubbed.lock().len();
         for _ in 0..logs {
-            let Some(next) = self.unscrubbed.lock().pop_front_if(|_| bytes > 0) else { return };
+            let mut unscrubbed = self.unscrubbed.lock();
+            let Some(next) = unscrubbed.pop_front_if(|_| bytes > 0) else { return };
             let Some(log) = next.upgrade() else { continue };
-            self.unscrubbed.lock().push_back(next);
+            unscrubbed.push_back(next);
+            drop(unscrubbed);
             let outcome = self.blocks.read(&log.written.lock());
             match outcome {
                 Ok(read) => bytes = bytes.saturating_sub(read.len()),

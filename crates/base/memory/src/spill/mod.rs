@@ -23,6 +23,7 @@ use parking_lot::Mutex;
 use crate::Frame;
 use crate::bank::Bank;
 use crate::region::Region;
+pub(crate) use file::SHRINK_STEP_BYTES;
 pub use file::SpillFile;
 use pager::Pager;
 pub(crate) use pager::checksum_of;
@@ -80,6 +81,9 @@ pub(crate) struct Spill {
 struct State {
     regions: Vec<Region>,
     free: Vec<Frame>,
+    /// How many frames have given their blocks back.
+    retired: usize,
+    most_used: usize,
 }
 
 impl Failures {
@@ -136,7 +140,8 @@ impl Spill {
             self.pager.get_or_init(|| Pager::start(file.clone(), cache_pages, self.failures.clone()));
         }
         loop {
-            if let Some(frame) = state.free.pop().or_else(|| state.regions.last()?.take()) {
+            if let Some(frame) = state.take() {
+                state.most_used = state.most_used.max(state.used());
                 return Ok(frame);
             }
             let region = self.grow(state)?;
@@ -145,7 +150,7 @@ impl Spill {
     }
 
     fn grow(&self, state: &State) -> io::Result<Region> {
-        let mut pages = STEP_PAGES.max(state.taken() / 8);
+        let mut pages = STEP_PAGES.max(state.used() / 8);
         let Some(pager) = self.pager.get() else { return Region::in_ram(pages) };
         loop {
             match pager.grow(pages) {
@@ -159,6 +164,18 @@ impl Spill {
         self.state.lock().free.push(frame);
     }
 
+    /// Gives back the block of one free frame, if the file has more than so many. Says whether it did.
+    pub fn retire_beyond(&self, pages: usize) -> io::Result<bool> {
+        let mut state = self.state.lock();
+        let held_pages = state.regions.iter().map(Region::pages).sum::<usize>() - state.retired;
+        let Some(pager) = self.pager.get().filter(|_| held_pages > pages) else { return Ok(false) };
+        let Some(frame) = state.take() else { return Ok(false) };
+        drop(state);
+        pager.retire(frame).inspect_err(|_| self.free(frame))?;
+        self.state.lock().retired += 1;
+        Ok(true)
+    }
+
     pub fn expect_use(&self, frame: Frame) {
         self.pager.get().inspect(|pager| pager.read_ahead(frame));
     }
@@ -170,7 +187,7 @@ impl Spill {
     /// How many frames are in use, and the most that have been.
     pub fn usage(&self) -> (usize, usize) {
         let state = self.state.lock();
-        (state.taken() - state.free.len(), state.taken())
+        (state.used(), state.most_used)
     }
 }
 
@@ -180,8 +197,12 @@ fn is_out_of_room(error: &io::Error) -> bool {
 }
 
 impl State {
-    fn taken(&self) -> usize {
-        self.regions.iter().map(Region::taken).sum()
+    fn take(&mut self) -> Option<Frame> {
+        self.free.pop().or_else(|| self.regions.last()?.take())
+    }
+
+    fn used(&self) -> usize {
+        self.regions.iter().map(Region::taken).sum::<usize>() - self.free.len() - self.retired
     }
 }
 

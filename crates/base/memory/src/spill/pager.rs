@@ -83,6 +83,8 @@ enum State {
     Clean { checksum: u32 },
     /// Writable.
     Dirty,
+    /// It has no block, and nobody will touch it. If it is present, it leaves in its turn, unwritten.
+    Retired,
 }
 
 impl Pager {
@@ -135,13 +137,27 @@ impl Pager {
     pub fn reuse(&self, frame: Frame) {
         let Some(slot) = self.slot_at(frame.as_ptr().addr()) else { return };
         let shard = &mut *self.shards[slot.page % SHARDS].lock();
+        self.forget_stored(shard, slot);
+        self.failures.outlast(|| self.make_present(shard, slot, true));
+    }
+
+    /// Gives back the block of a free frame. If that succeeds, the frame must never be used again.
+    pub fn retire(&self, frame: Frame) -> io::Result<()> {
+        let slot = self.slot_at(frame.as_ptr().addr()).expect("the frame is this pager's");
+        let mut shard = self.shards[slot.page % SHARDS].lock();
+        self.forget_stored(&mut shard, slot);
+        self.file.punch(slot.offset()..slot.offset() + PAGE_BYTES as u64)?;
+        *shard.state_of(slot) = State::Retired;
+        Ok(())
+    }
+
+    fn forget_stored(&self, shard: &mut Shard, slot: Slot) {
         if let State::Stored { checksum } = *shard.state_of(slot) {
             if let Ok((bytes, _)) = self.load(shard, slot.page, checksum) {
                 shard.toggle(slot.page, &bytes);
             }
             *shard.state_of(slot) = State::Unused;
         }
-        self.failures.outlast(|| self.make_present(shard, slot, true));
     }
 
     /// Has the host start to read a frame's page, and does not wait for it.
@@ -208,6 +224,7 @@ impl Pager {
             }
             // Another thread has come first.
             State::Clean { .. } | State::Dirty => return Ok(()),
+            State::Retired => unreachable!("a retired frame is in use"),
         };
         if shard.resident.len() == self.most_resident_per_shard {
             self.evict_oldest(shard)?;
@@ -253,10 +270,15 @@ impl Pager {
         if matches!(shard.state_of(slot), State::Dirty) {
             self.clean_oldest(shard)?;
         }
-        let State::Clean { checksum } = *shard.state_of(slot) else { unreachable!("the frame is resident") };
+        match *shard.state_of(slot) {
+            State::Clean { checksum } => {
+                *shard.state_of(slot) = State::Stored { checksum };
+                shard.toggle(slot.page, &slot.frame.to_bytes());
+            }
+            State::Retired => {}
+            _ => unreachable!("the frame is resident"),
+        }
         shard.resident.pop_front();
-        *shard.state_of(slot) = State::Stored { checksum };
-        shard.toggle(slot.page, &slot.frame.to_bytes());
         self.traps.empty(slot.frame).map_err(SpillError::Map)
     }
 
