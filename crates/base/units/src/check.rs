@@ -44,7 +44,8 @@ impl View {
 
     /// Checks the rules that tie a view to the one before. `whole` says whether that had a whole commit.
     pub fn check_follows(&self, before: &View, whole: bool) -> Result<(), Violation> {
-        require!(self.id == before.id.next() && self.shape == before.shape, "it is not the next view");
+        let shapes = [before.shape, before.shape.grown_to(self.members.len())];
+        require!(self.id == before.id.next() && shapes.contains(&self.shape), "it is not the next view");
         require!(self.resume.is_some(), "it starts from no commit");
 
         let found = before.successor(whole);

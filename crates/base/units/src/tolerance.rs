@@ -7,11 +7,14 @@ pub const MIN_MEMBERS_FOR_TWO_LOSSES: usize = 5;
 /// The most disk that a page of a second parity takes, with the changes that have not been added to it yet.
 pub const LOG_PAGES_PER_PARITY_PAGE: u64 = 3;
 
-/// How a guest is protected. It is the same in every view.
+/// How a guest is protected. It changes only when the guest [has grown](Self::grown_to).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Tolerance {
     /// Where its stripes have a second parity. With one, each checkpoint has a second backup too.
     pub second_parity: Option<Medium>,
+    /// Whether it has none yet, and gets one on disk once it has members enough.
+    #[serde(default)]
+    pub awaits_second_parity: bool,
     /// For how many seconds two members may be silent together before they count as gone. By default silence never does.
     pub evict_after_s: Option<u32>,
     /// Whether output may leave although one more loss would take the state behind it.
@@ -29,7 +32,12 @@ pub enum Medium {
 
 impl Tolerance {
     /// One parity, and one backup of each checkpoint.
-    pub const ONE_LOSS: Self = Self { second_parity: None, evict_after_s: None, unprotected_output: false };
+    pub const ONE_LOSS: Self = Self {
+        second_parity: None,
+        awaits_second_parity: false,
+        evict_after_s: None,
+        unprotected_output: false,
+    };
 
     /// Two of each.
     pub const fn two_losses(medium: Medium) -> Self {
@@ -39,6 +47,20 @@ impl Tolerance {
     /// How many losses that is.
     pub fn losses(self) -> usize {
         1 + usize::from(self.second_parity.is_some())
+    }
+
+    /// What it becomes among so many members.
+    #[must_use]
+    pub fn grown_to(self, members: usize) -> Self {
+        match self.awaits_second_parity && members >= MIN_MEMBERS_FOR_TWO_LOSSES {
+            true => Self { second_parity: Some(Medium::Disk), awaits_second_parity: false, ..self },
+            false => self,
+        }
+    }
+
+    /// Whether any second parity of this view or a later one is on disk.
+    pub fn will_log_parity(self) -> bool {
+        self.grown_to(usize::MAX).logs_parity()
     }
 
     /// Whether second parities are on disk.

@@ -215,6 +215,12 @@ impl Shape {
         Self { slab_pages: MIN_SLAB_PAGES.max(self.slab_pages / 2), ..self }
     }
 
+    /// The same guest once it has so many members.
+    #[must_use]
+    pub fn grown_to(self, members: usize) -> Self {
+        Self { tolerance: self.tolerance.grown_to(members), ..self }
+    }
+
     /// How many pages a slab has. Only the last can be short.
     pub fn pages_in(&self, slab: SlabId) -> u32 {
         self.slab_pages.min(self.ram_pages - slab.0 * self.slab_pages)
@@ -289,6 +295,12 @@ impl View {
     /// Whether it has stripes, and each has two parities.
     pub fn has_second_parity(&self) -> bool {
         !self.stripes.is_empty() && self.stripes.iter().all(|stripe| stripe.second_holder.is_some())
+    }
+
+    /// The parities that a node holds, with those that degraded stripes have to spare.
+    pub fn parities_on(&self, node: NodeId) -> impl Iterator<Item = Parity> {
+        let all = self.stripes.iter().flat_map(Stripe::parities).chain(self.degraded.iter().cloned());
+        all.filter(move |parity| parity.holder == node)
     }
 
     /// Whether every slab is in a stripe, or in several.

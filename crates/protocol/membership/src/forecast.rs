@@ -85,6 +85,14 @@ pub fn aftermath_of(view: &View) -> Option<Aftermath> {
     })
 }
 
+/// What the busiest link carries after the loss of a first view's last member, if output waits for that.
+pub fn awaited_repair_pages(view: &View) -> Option<u64> {
+    let has_none_to_spare = view.shape.protect && !view.has_second_parity();
+    let waits = has_none_to_spare && !view.shape.tolerance.unprotected_output;
+    let lost = view.members.last().filter(|_| waits && view.members.len() > MIN_PROTECTED_MEMBERS)?;
+    Some(busiest_link_pages(&lose(&mut Planner::new(view), view, lost.id)))
+}
+
 fn aftermath_of_losing(view: &View, lost: &Member, suspended_pages: u64) -> Aftermath {
     let views = lose_and_replace(&mut Planner::new(view), view, lost);
     let most_file_pages = views.iter().map(|view| layout_of(view).disk_pages).fold(0, u64::max);
@@ -116,12 +124,16 @@ fn most_suspended_pages<'a>(first: &View, victims: impl Iterator<Item = &'a Memb
 
 /// The view that follows a loss, and then those that take in a node like the lost one.
 fn lose_and_replace(planner: &mut Planner, view: &View, lost: &Member) -> Vec<View> {
-    let (mut rest, mut joiners) = (view.successor(true), vec![*lost]);
-    rest.members.retain(|member| member.id != lost.id);
-    rest.replicas.iter_mut().for_each(|replica| replica.seeded = true);
-    let after = planner.fail_over(rest, &[lost.id], &[]);
+    let (after, mut joiners) = (lose(planner, view, lost.id), vec![*lost]);
     let next = |view: &View| planner.plan(view.successor(true), &std::mem::take(&mut joiners));
     std::iter::successors(Some(after), next).collect()
+}
+
+fn lose(planner: &mut Planner, view: &View, lost: NodeId) -> View {
+    let mut rest = view.successor(true);
+    rest.members.retain(|member| member.id != lost);
+    rest.replicas.iter_mut().for_each(|replica| replica.seeded = true);
+    planner.fail_over(rest, &[lost], &[])
 }
 
 /// The most that a member sends or receives to make a view whole.

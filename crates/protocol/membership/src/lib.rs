@@ -36,7 +36,7 @@ mod suspension;
 pub use detector::SILENCE;
 pub use event::{Departure, Event, FreezeReason, Gate, Staged};
 pub use fit::DoesNotFit;
-pub use forecast::{Aftermath, Layout, aftermath_of, layout_of};
+pub use forecast::{Aftermath, Layout, aftermath_of, awaited_repair_pages, layout_of};
 pub use gaps::{Gaps, KEEPALIVE, keepalive_peers};
 pub use hub::hub_of;
 pub use ledger::DrainRefused;

@@ -77,6 +77,7 @@ impl Planner {
         if staying.len() < MIN_PROTECTED_MEMBERS {
             return None;
         }
+        view.shape = view.shape.grown_to(staying.len());
         let prepared = self
             .prepare(&view, &staying)
             .or_else(|| drop_useless_parity(&mut view).then(|| self.prepare(&view, &staying))?);

@@ -30,9 +30,8 @@ impl Holding {
     /// All that a view gives to a node.
     pub fn all_of(view: &View, node: NodeId) -> impl Iterator<Item = Self> {
         let slabs = (0..).map(SlabId).zip(&view.homes).filter(move |&(_, &home)| home == node);
-        let parities =
-            view.stripes.iter().filter(move |stripe| stripe.holders().any(|holder| holder == node));
-        slabs.map(|(slab, _)| Self::Slab(slab)).chain(parities.map(|stripe| Self::Parity(stripe.id)))
+        let parities = view.parities_on(node).map(|parity| Self::Parity(parity.stripe));
+        slabs.map(|(slab, _)| Self::Slab(slab)).chain(parities)
     }
 }
 

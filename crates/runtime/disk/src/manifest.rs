@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use spanvm_units::{
-    Medium, Member, NodeId, Replica, Resume, Shape, SlabId, Stripe, StripeId, Tolerance, View, ViewId,
+    Code, Medium, Member, NodeId, Parity, Replica, Resume, Shape, SlabId, Stripe, StripeId, Tolerance, View,
+    ViewId,
 };
 
 use crate::{FlushNumber, Manifest};
@@ -57,13 +58,17 @@ enum StoredTolerance {
     SecondInRam(Option<u32>, bool),
     SecondOnDisk(Option<u32>, bool),
     NoSecond(Option<u32>, bool),
+    NoSecondYet(Option<u32>, bool),
 }
 
 impl From<Tolerance> for StoredTolerance {
-    fn from(Tolerance { second_parity, evict_after_s, unprotected_output }: Tolerance) -> Self {
+    fn from(
+        Tolerance { second_parity, awaits_second_parity, evict_after_s, unprotected_output }: Tolerance,
+    ) -> Self {
         match second_parity {
             Some(Medium::Ram) => Self::SecondInRam(evict_after_s, unprotected_output),
             Some(Medium::Disk) => Self::SecondOnDisk(evict_after_s, unprotected_output),
+            None if awaits_second_parity => Self::NoSecondYet(evict_after_s, unprotected_output),
             None => Self::NoSecond(evict_after_s, unprotected_output),
         }
     }
@@ -71,13 +76,37 @@ impl From<Tolerance> for StoredTolerance {
 
 impl From<StoredTolerance> for Tolerance {
     fn from(stored: StoredTolerance) -> Self {
+        let awaits_second_parity = matches!(stored, StoredTolerance::NoSecondYet(..));
         let (second_parity, evict_after_s, unprotected_output) = match stored {
             StoredTolerance::Plain => (None, None, false),
             StoredTolerance::SecondInRam(seconds, speaks) => (Some(Medium::Ram), seconds, speaks),
             StoredTolerance::SecondOnDisk(seconds, speaks) => (Some(Medium::Disk), seconds, speaks),
-            StoredTolerance::NoSecond(seconds, speaks) => (None, seconds, speaks),
+            StoredTolerance::NoSecond(seconds, speaks) | StoredTolerance::NoSecondYet(seconds, speaks) => {
+                (None, seconds, speaks)
+            }
         };
-        Self { second_parity, evict_after_s, unprotected_output }
+        Self { second_parity, awaits_second_parity, evict_after_s, unprotected_output }
+    }
+}
+
+/// A parity that a degraded stripe has to spare. They follow the flush number.
+#[derive(Serialize, Deserialize)]
+struct SpareParity {
+    stripe: StripeId,
+    slabs: Vec<SlabId>,
+    holder: NodeId,
+    is_second: bool,
+}
+
+impl From<Parity> for SpareParity {
+    fn from(Parity { stripe, slabs, holder, code }: Parity) -> Self {
+        Self { stripe, slabs, holder, is_second: code == Code::Weighted }
+    }
+}
+
+impl From<SpareParity> for Parity {
+    fn from(SpareParity { stripe, slabs, holder, is_second }: SpareParity) -> Self {
+        Self { stripe, slabs, holder, code: if is_second { Code::Weighted } else { Code::Xor } }
     }
 }
 
@@ -111,14 +140,16 @@ impl Manifest {
             backups,
             resume,
         };
-        postcard::to_stdvec(&(stored, second, (self.synced.view, self.synced.count)))
+        let spare = Vec::from_iter(self.view.degraded.iter().cloned().map(SpareParity::from));
+        postcard::to_stdvec(&(stored, second, (self.synced.view, self.synced.count), spare))
             .expect("a manifest can be encoded")
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
         let (stored, rest): (StoredManifest, _) = postcard::take_from_bytes(bytes).ok()?;
         let (second, rest): (SecondParities, _) = take_if_any(rest)?;
-        let ((view, count), _): ((ViewId, u64), _) = take_if_any(rest)?;
+        let ((view, count), rest): ((ViewId, u64), _) = take_if_any(rest)?;
+        let (spare, _): (Vec<SpareParity>, _) = take_if_any(rest)?;
         let synced = FlushNumber { view, count };
         let (tolerance, mut holders) = (second.tolerance.into(), second.holders.into_iter());
         let StoredShape { vcpus, ram_pages, slab_pages, protect, interpret, disk_pages, allows_hub } =
@@ -146,7 +177,7 @@ impl Manifest {
             homes: stored.homes,
             stripes: stored.stripes.into_iter().map(stripe).collect(),
             inheritances: Vec::new(),
-            degraded: Vec::new(),
+            degraded: spare.into_iter().map(Parity::from).collect(),
             hosts: stored.hosts,
             devices: stored.devices,
             replicas: stored.replicas,

@@ -5,7 +5,7 @@ use spanvm_client::{Parities, Protection};
 
 #[derive(Args, Clone, Copy, Debug)]
 pub struct Survival {
-    /// Refuse to run without a second parity, which by default is kept wherever it fits
+    /// Refuse to run without a second parity, as is the default on five nodes or more
     #[arg(long, conflicts_with = "no_protect")]
     second_parity: bool,
     /// Keep one parity, and so survive only one loss at a time
@@ -29,7 +29,7 @@ impl Survival {
         let parities = match (second_parity, one_parity) {
             (true, _) => Parities::Two,
             (_, true) => Parities::One,
-            _ => Parities::AsManyAsFit,
+            _ => Parities::ByNodes,
         };
         Protection {
             parities,

@@ -12,18 +12,21 @@ use spanvm_board::boot::Boot;
 use spanvm_capacity::{Bytes, FolderNeeds};
 use spanvm_control::{Plan, Request, Roster};
 use spanvm_disk::{Extents, RunId};
-use spanvm_membership::{Member, Shape, View, layout_of, place_replicas};
+use spanvm_membership::{Member, Shape, View, awaited_repair_pages, layout_of, place_replicas};
 use spanvm_units::{NodeId, PAGE_BYTES, PageNumber, REPLICAS};
 
 use crate::evidence::Origin;
 use crate::fanout::try_fan_out;
 use crate::machine::Machine;
 use crate::plan::allows_hub;
-use crate::protection::{has_slack, has_slack_here};
+use crate::protection::Headroom;
 use crate::recruit::Recruit;
 use crate::state::{Run, Stage};
 use crate::watch::progress::{self, Step};
 use crate::{Error, Size, StateFolder, load_keys, say};
+
+/// As `spanvm plan` assumes by default.
+const LINK_GBIT_S: u64 = 25;
 
 /// A guest, and the idle nodes that are to run it.
 pub(crate) struct Launch {
@@ -64,6 +67,12 @@ impl Launch {
                 "the guest does not fit in RAM, so a node keeps up to {most} of it on disk; see `spanvm plan`"
             ));
         }
+        if let Some(bytes) = awaited_repair_pages(&plan.view).map(|pages| pages * PAGE_BYTES as u64) {
+            let (most, seconds) = (Bytes(bytes), (bytes * 8).div_ceil(LINK_GBIT_S * 1_000_000_000));
+            say(format_args!(
+                "with one parity, a node's death holds output back while a link carries up to {most}: {seconds} s or more at {LINK_GBIT_S} Gbit/s"
+            ));
+        }
         Ok(Loaded(recruits))
     }
 
@@ -80,10 +89,8 @@ impl Launch {
         let shape = Shape { interpret: self.interpret, allows_hub: allows_hub()?, ..shape };
         let replica_bytes = self.machine.replica_bytes;
         self.protection.first_view(shape, &members, self.node_disk, |view| match is_local {
-            true => has_slack_here(view, replica_bytes, folders[0].1),
-            false => {
-                view.rooms().zip(folders).all(|((_, room), &(_, free))| has_slack(room, replica_bytes, free))
-            }
+            true => Headroom::here(view, replica_bytes, folders[0].1),
+            false => Headroom::of(view, replica_bytes, folders.iter().map(|&(_, free)| free)),
         })
     }
 
@@ -97,7 +104,7 @@ impl Launch {
             let room = &rooms[&member.id];
             let (file_pages, copies) = match is_local {
                 true => (all_file_pages, roomy.len() as u64 + 1),
-                false => (room.most_file_pages(), 1),
+                false => (room.most_disk_pages(), 1),
             };
             let mut needs = FolderNeeds {
                 replica_bytes: self.machine.replica_bytes.saturating_mul(copies),

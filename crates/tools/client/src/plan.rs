@@ -13,7 +13,7 @@ use spanvm_policy::{Heuristic, Switches};
 use spanvm_units::{LOG_PAGES_PER_PARITY_PAGE, NodeId, PAGE_BYTES};
 
 use crate::machine::{check_linux_can_use, check_size};
-use crate::protection::has_slack;
+use crate::protection::Headroom;
 use crate::storage::Storage;
 use crate::{Error, Protection, Size, StorageOptions};
 
@@ -123,9 +123,11 @@ pub fn plan(
     let server = Server { available_bytes: server_memory.map(|size| size.0), ..Server::of(options, cores) };
     let replica_bytes = Storage::of(files, 0, 0)?.replica_bytes();
     let view = options.first_view(|view| {
-        files
-            .server_disk
-            .is_none_or(|free| view.rooms().all(|(_, room)| has_slack(room, replica_bytes, free.0)))
+        Headroom::of(
+            view,
+            replica_bytes,
+            std::iter::repeat(files.server_disk.map_or(u64::MAX, |free| free.0)),
+        )
     });
     let start = view.as_ref().ok().map(|view| Fullest::from(layout_of(view)));
     let aftermath = view.as_ref().ok().and_then(aftermath_of);
@@ -179,10 +181,10 @@ impl Remedy {
 
 impl PlanOptions {
     fn stays_in_ram(self) -> bool {
-        self.first_view(|_| true).is_ok_and(|view| view.shape.disk_pages == 0)
+        self.first_view(|_| Headroom::Ample).is_ok_and(|view| view.shape.disk_pages == 0)
     }
 
-    pub(crate) fn first_view(&self, has_slack: impl Fn(&View) -> bool) -> Result<View, Error> {
+    pub(crate) fn first_view(&self, headroom: impl Fn(&View) -> Headroom) -> Result<View, Error> {
         let (address, budget_pages) = ((Ipv4Addr::UNSPECIFIED, 0).into(), self.node_memory.pages());
         let members = (1..=self.nodes as u32).map(|id| Member {
             id: NodeId(id),
@@ -194,7 +196,7 @@ impl PlanOptions {
         });
         let shape = Shape::new(self.vcpus as u16, self.memory.pages(), self.nodes, self.protect);
         let shape = Shape { allows_hub: allows_hub()?, ..shape };
-        self.protection.first_view(shape, &Vec::from_iter(members), self.node_disk, has_slack)
+        self.protection.first_view(shape, &Vec::from_iter(members), self.node_disk, headroom)
     }
 }
 

@@ -1,10 +1,12 @@
 //! Choosing a guest's first view: the best protection that its nodes have room for.
 //!
-//! A second parity goes to RAM where that is ample, and otherwise to disk. Unless the user insists on it, it never makes a guest
-//! spill, and never takes room that a folder needs for anything else. `spanvm run` and `spanvm plan` both go by this.
+//! A second parity goes to RAM where that is ample, and otherwise to disk. On five nodes or more a guest has one, even if
+//! it must spill for that, or is refused. On fewer it has one only where there is room to spare. `spanvm run` and `spanvm plan` both go by this.
 
 use spanvm_membership::{Member, Shape, View, layout_of, place};
-use spanvm_units::{MIN_PROTECTED_MEMBERS, Medium, PAGE_BYTES, REPLICAS, Room, Tolerance};
+use spanvm_units::{
+    MIN_MEMBERS_FOR_TWO_LOSSES, MIN_PROTECTED_MEMBERS, Medium, PAGE_BYTES, REPLICAS, Room, Tolerance,
+};
 
 use crate::{Error, Size};
 
@@ -22,9 +24,9 @@ pub struct Protection {
 /// How many parities a guest has.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Parities {
-    /// Two where there is room, and one where not.
+    /// Two on five nodes or more, and on fewer where there is room to spare.
     #[default]
-    AsManyAsFit,
+    ByNodes,
     /// One, although two might fit.
     One,
     /// Two, or the guest is refused.
@@ -32,21 +34,21 @@ pub enum Parities {
 }
 
 impl Protection {
-    /// `has_slack` says whether the servers could hold a view with room to spare.
     pub(crate) fn first_view(
         self,
         shape: Shape,
         members: &[Member],
         node_disk: Option<Size>,
-        has_slack: impl Fn(&View) -> bool,
+        headroom: impl Fn(&View) -> Headroom,
     ) -> Result<View, Error> {
         let (Self { parities, evict_after_s, unprotected_output }, disk_pages) =
             (self, node_disk.map(Size::pages));
         let lay_out = |(second_parity, shape): (Option<Medium>, Shape)| {
-            let tolerance = Tolerance { second_parity, evict_after_s, unprotected_output };
+            let tolerance =
+                Tolerance { second_parity, evict_after_s, unprotected_output, ..Tolerance::ONE_LOSS };
             place(Shape { tolerance, ..shape }, members.into(), disk_pages)
         };
-        let with_one = lay_out((None, shape)).map_err(Error::DoesNotFit)?;
+        let mut with_one = lay_out((None, shape)).map_err(Error::DoesNotFit)?;
         match parities {
             Parities::Two if !shape.protect => return Err(Error::NoSecondParity("that takes three nodes")),
             _ if parities == Parities::One || !shape.protect => return Ok(with_one),
@@ -61,7 +63,7 @@ impl Protection {
                 disk_pages.is_none_or(|most| room.file_pages + room.log_pages <= most.into())
             })
         };
-        let mut with_two = (choices.into_iter())
+        let with_two = (choices.into_iter())
             .filter_map(|(medium, shape)| lay_out((Some(medium), shape)).ok())
             .filter(|view| view.has_second_parity() && keeps_to_node_disk(view));
         let is_affordable = |view: &View| match view.shape.tolerance.logs_parity() {
@@ -71,34 +73,66 @@ impl Protection {
             }
             false => layout_of(view).has_ample_room,
         };
-        match with_two.clone().find(|view| is_affordable(view) && has_slack(view)) {
-            Some(view) => Ok(view),
-            None if parities == Parities::AsManyAsFit => Ok(with_one),
-            None => with_two.next().ok_or(Error::NoSecondParity(
-                "it does not fit: add nodes, or raise --node-memory or --node-disk",
-            )),
+        if let Some(view) =
+            with_two.clone().find(|view| is_affordable(view) && headroom(view) == Headroom::Ample)
+        {
+            return Ok(view);
+        } else if parities == Parities::ByNodes && members.len() < MIN_MEMBERS_FOR_TWO_LOSSES {
+            with_one.shape.tolerance.awaits_second_parity = true;
+            return Ok(with_one);
+        }
+        // RAM that is not ample is better used for copies.
+        let cost = |view: &View| (view.shape.disk_pages, headroom(view), !view.shape.tolerance.logs_parity());
+        with_two.filter(|view| headroom(view) != Headroom::Lacking).min_by_key(cost).ok_or(Error::NoSecondParity(
+            "it does not fit: add nodes, free some disk, raise --node-memory or --node-disk, or give --one-parity",
+        ))
+    }
+}
+
+/// What the servers would have left beside a view. The best comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Headroom {
+    /// Enough for a repair, and then a snapshot.
+    Ample,
+    /// The guest can start.
+    Scant,
+    /// A folder cannot take its logs.
+    Lacking,
+}
+
+impl Headroom {
+    /// For nodes with servers of their own, whose folders have so many bytes free.
+    pub fn of(view: &View, replica_bytes: u64, free_bytes: impl Iterator<Item = u64>) -> Self {
+        let folders = view.rooms().zip(free_bytes).filter(|((_, room), _)| room.log_pages > 0);
+        folders
+            .map(|((_, room), free)| Self::on_disk(&[room], free.saturating_sub(replica_bytes)))
+            .fold(Self::Ample, Self::max)
+    }
+
+    /// For nodes that share this machine's RAM and one of its disks. Their guest may be larger than that RAM, and then cannot use all of its own.
+    pub fn here(view: &View, replica_bytes: u64, free_bytes: u64) -> Self {
+        let rooms = Vec::from_iter(view.rooms().map(|(_, room)| room));
+        let ram_bytes: u64 = rooms.iter().map(|room| room.ram_pages() * PAGE_BYTES as u64).sum();
+        let times_too_large = ram_bytes / spanvm_capacity::memory_bytes().unwrap_or(u64::MAX).max(1);
+        let free_bytes = free_bytes.saturating_sub(replica_bytes.saturating_mul(REPLICAS as u64));
+        match (view.shape.tolerance.logs_parity(), times_too_large) {
+            (true, 0) => Self::on_disk(&rooms, free_bytes),
+            (true, times) => Self::on_disk(&rooms, free_bytes.saturating_mul(times)).min(Self::Scant),
+            (false, 0) => Self::Ample,
+            (false, _) => Self::Scant,
         }
     }
-}
 
-/// Whether a node with a server of its own can afford its logs, if its folder has so many bytes free.
-pub(crate) fn has_slack(room: Room, replica_bytes: u64, free_bytes: u64) -> bool {
-    room.log_pages == 0 || replica_bytes.saturating_add(most_disk_bytes(room)) <= free_bytes
-}
-
-/// The same for nodes that share this machine's RAM and one of its disks. Their guest may be larger than that RAM, and then cannot use all of its own.
-pub(crate) fn has_slack_here(view: &View, replica_bytes: u64, free_bytes: u64) -> bool {
-    let ram_bytes: u64 = view.rooms().map(|(_, room)| room.ram_pages() * PAGE_BYTES as u64).sum();
-    let times_too_large = ram_bytes / spanvm_capacity::memory_bytes().unwrap_or(u64::MAX).max(1);
-    let disk_bytes =
-        view.rooms().map(|(_, room)| most_disk_bytes(room)).sum::<u64>() / times_too_large.max(1);
-    match view.shape.tolerance.logs_parity() {
-        true => replica_bytes.saturating_mul(REPLICAS as u64).saturating_add(disk_bytes) <= free_bytes,
-        false => times_too_large == 0,
+    fn on_disk(rooms: &[Room], free_bytes: u64) -> Self {
+        let fits =
+            |pages: fn(&Room) -> u64| rooms.iter().map(pages).sum::<u64>() <= free_bytes / PAGE_BYTES as u64;
+        // After a loss the old logs and the new exist together.
+        if fits(|room| room.most_disk_pages() + room.log_pages + room.snapshot_pages()) {
+            Self::Ample
+        } else if fits(Room::most_disk_pages) {
+            Self::Scant
+        } else {
+            Self::Lacking
+        }
     }
-}
-
-/// After a loss the old logs and the new exist together, and the guest may then be suspended.
-fn most_disk_bytes(room: Room) -> u64 {
-    (room.most_disk_pages() + room.log_pages + room.snapshot_pages()) * PAGE_BYTES as u64
 }

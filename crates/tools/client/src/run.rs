@@ -24,6 +24,7 @@ use crate::generation::{self, Generation};
 use crate::launch::Launch;
 use crate::machine::Machine;
 use crate::protected::Protected;
+use crate::protection::Headroom;
 use crate::snapshot::Snapshot;
 use crate::state::{LocalSettings, Nodes, Run, Stage};
 use crate::tenure::Tenure;
@@ -226,7 +227,7 @@ impl RunOptions {
             protect,
             protection,
         };
-        let view = cap.map(|_| plan.first_view(|_| false)).transpose()?;
+        let view = cap.map(|_| plan.first_view(|_| Headroom::Scant)).transpose()?;
         let shape = Shape::new(*vcpus as u16, memory.pages(), nodes, protect);
         let needs = Needs {
             shape,

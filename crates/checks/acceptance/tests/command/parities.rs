@@ -22,7 +22,7 @@ fn full_size_guest_survives_two_losses_on_ten_servers_of_192_gib() {
 }
 
 #[test]
-fn second_parity_is_kept_wherever_it_fits_and_never_keeps_a_guest_from_starting() {
+fn second_parity_is_kept_wherever_it_fits_and_five_nodes_do_without_only_if_told_to() {
     let sandbox = Sandbox::new();
     let kept = |flags: &str| {
         let start = &plan(&sandbox, &format!("--memory 4G {flags}")).1["start"];
@@ -34,8 +34,12 @@ fn second_parity_is_kept_wherever_it_fits_and_never_keeps_a_guest_from_starting(
     assert_eq!(kept("--nodes 4 --node-memory 2G"), Some((2, true)));
     let tight = |flags: &str| kept(format!("--nodes 10 --node-memory 544M {flags}").trim_end());
     assert_eq!(tight(""), Some((2, true)));
-    for flags in ["--one-parity", "--node-disk 0", "--server-disk 700M"] {
-        assert_eq!(tight(flags), Some((1, false)), "{flags}");
+    assert_eq!(tight("--one-parity"), Some((1, false)));
+    assert_eq!(tight("--server-disk 700M"), Some((2, true)));
+    for flags in ["--node-disk 0", "--server-disk 150M"] {
+        let (code, answer) = plan(&sandbox, &format!("--memory 4G --nodes 10 --node-memory 544M {flags}"));
+        assert!(code == Some(1) && answer["refusal"].as_str().unwrap().contains("--one-parity"), "{answer}");
+        assert_eq!(tight(&format!("{flags} --one-parity")), Some((1, false)), "{flags}");
     }
     assert_eq!(tight("--node-disk 0 --second-parity"), None);
 }
@@ -52,6 +56,27 @@ fn plan_says_when_output_would_wait_for_the_repair() {
 }
 
 #[test]
+fn run_on_five_nodes_takes_one_parity_only_if_told_to_and_says_what_that_costs() {
+    let (sandbox, flags) = (Sandbox::new(), "--nodes 5 --node-memory 22M --node-disk 0");
+    refused(&sandbox, &mut toy(&sandbox, flags, "test=hello"), "--one-parity");
+    let told =
+        sandbox.start(&mut toy(&sandbox, &format!("{flags} --one-parity"), "test=hello")).finish(LIMIT);
+    assert!(told.code == Some(0) && told.stderr.contains("holds output back"), "{told}");
+}
+
+#[test]
+fn guest_that_grows_to_five_nodes_after_a_suspension_then_survives_two_losses() {
+    let sandbox = Sandbox::new();
+    let run = start_on(&sandbox, 3);
+    succeed(&sandbox, &mut sandbox.spanvm("suspend"));
+    run.finish(LIMIT);
+    let run = sandbox.start(&mut sandbox.spanvm("resume"));
+    protected_on(&sandbox, 3);
+    (0..2).for_each(|_| _ = succeed(&sandbox, &mut sandbox.spanvm("add-node")));
+    lose_two_and_check_memory(&sandbox, run);
+}
+
+#[test]
 fn half_of_the_nodes_cannot_be_evicted() {
     let sandbox = Sandbox::new();
     let mut run = sandbox.start(&mut toy(&sandbox, "--nodes 6", ENDLESS));
@@ -60,11 +85,15 @@ fn half_of_the_nodes_cannot_be_evicted() {
     refused(&sandbox, sandbox.spanvm("evict").args(half), "a majority must be left");
 }
 
-/// A round is eight lines, and rewrites and checks 16 MiB.
 fn start_with_parity_on_disk(sandbox: &Sandbox) -> Process {
+    start_on(sandbox, 5)
+}
+
+/// A round is eight lines, and rewrites and checks 16 MiB.
+fn start_on(sandbox: &Sandbox, nodes: usize) -> Process {
+    let flags = format!("--nodes {nodes} --cpus 2 --node-memory 40M --evict-after 4");
     let program = "test=memory rounds=3 bytes=8M progress=1024 seconds=100000";
-    let mut run =
-        sandbox.start(&mut toy(sandbox, "--nodes 5 --cpus 2 --node-memory 40M --evict-after 4", program));
+    let mut run = sandbox.start(&mut toy(sandbox, &flags, program));
     run.wait_for("progress 16 ", LIMIT);
     run
 }

@@ -83,7 +83,9 @@ impl Ledger {
             Some(_) => return None,
             None => ledger.enter(ledger.successor(), &mut Vec::new()),
         }
-        ledger.unsettled |= ledger.lacks_room();
+        let view = &ledger.view;
+        let may_have_two = view.shape.tolerance.losses() > 1 && view.members.len() > MIN_PROTECTED_MEMBERS;
+        ledger.unsettled |= ledger.lacks_room() || may_have_two && !view.has_second_parity();
         ledger.record(format!("the guest was resumed from the commit of epoch {epoch}"));
         Some(ledger)
     }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use spanvm_memory::{Frame, LineBytes, PageBytes, Pool};
-use spanvm_units::{Epoch, Lane, LineNumber, NodeId, PageNumber, Shape, SlabId, Stripe, StripeId, View};
+use spanvm_units::{Epoch, Lane, LineNumber, NodeId, PageNumber, Shape, SlabId, StripeId, View};
 
 use self::reading::Rebuild;
 use crate::code::Factor;
@@ -256,8 +256,7 @@ impl HomeStore {
 
     /// Makes blank parities for the excerpts of a held view.
     pub fn expect_excerpts(&mut self, held: &View) {
-        let stripes = held.stripes.iter().filter(|stripe| stripe.holders().any(|holder| holder == self.me));
-        for parity in stripes.flat_map(Stripe::parities).filter(|parity| parity.holder == self.me) {
+        for parity in held.parities_on(self.me) {
             self.parities.hold(&parity, Sum::blank(&parity, self.grid));
         }
     }

@@ -65,7 +65,7 @@ impl Term {
 impl Sum {
     /// The complete parity of slabs that are all zero.
     pub fn blank(parity: &Parity, grid: Grid) -> Self {
-        let is_logged = parity.code == Code::Weighted && grid.shape.tolerance.logs_parity();
+        let is_logged = parity.code == Code::Weighted && grid.shape.tolerance.will_log_parity();
         Self {
             column: Column::default(),
             logged: is_logged.then(|| LoggedColumn::new(grid, parity.stripe.0 as usize)),
