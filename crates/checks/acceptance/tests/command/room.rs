@@ -35,7 +35,9 @@ fn the_full_size_guest_needs_ten_servers_to_stay_in_ram() {
     }
     let (code, seven) = on(7, "");
     assert!(code == Some(1) && seven["refusal"].is_string(), "{seven}");
-    assert!(on(7, " --node-disk 200G").1["refusal"].is_null());
+    assert!(on(7, " --node-disk 200G").1["refusal"].as_str().unwrap().contains("--one-parity"));
+    assert!(on(7, " --node-disk 200G --one-parity").1["refusal"].is_null());
+    assert!(on(7, " --node-disk 300G").1["start"]["survives"] == 2);
     assert!(on(9, " --no-protect").1["after_loss"].is_null());
     let seconds = |plan: &Value| plan["after_loss"]["rebuild_seconds"].as_f64().unwrap();
     assert!((seconds(&ten) / seconds(&on(10, " --link-gbit 100").1) - 4.0).abs() < 1e-9);
