@@ -30,6 +30,7 @@ mod salvage;
 mod saved;
 mod setup;
 mod siphon;
+mod spool_sums;
 mod stdin;
 mod stream;
 

@@ -3,15 +3,18 @@
 //! A pipe cannot be read twice, so what is taken from it goes to a file at its offset in the stream, and
 //! outlives both a rollback and the client. The part that has been acknowledged becomes a hole.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io;
 use std::os::fd::BorrowedFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
+use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, FileType, fallocate, fstat};
 
-use crate::{JobError, SiphonError, siphon};
+use crate::siphon::PIECE_BYTES;
+use crate::spool_sums::{BLOCK_BYTES, SpoolSums};
+use crate::{JobError, SiphonError, if_present, siphon};
 
 /// The most input that is read ahead of the guest's acknowledgment.
 pub(crate) const WINDOW_BYTES: u64 = 4 << 20;
@@ -19,15 +22,18 @@ pub(crate) const WINDOW_BYTES: u64 = 4 << 20;
 pub(crate) struct Spool {
     path: PathBuf,
     file: File,
+    sums: Mutex<SpoolSums>,
 }
 
 impl Spool {
     pub(crate) fn open(path: &Path) -> Result<Self, JobError> {
         let file = File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path);
-        Ok(Self { path: path.to_owned(), file: file.map_err(JobError::state(path))? })
+        let sums = Mutex::new(SpoolSums::load(&sums_path(path)).map_err(JobError::state(&sums_path(path)))?);
+        Ok(Self { path: path.to_owned(), file: file.map_err(JobError::state(path))?, sums })
     }
 
     pub(crate) fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), JobError> {
+        self.sums.lock().forget_from(offset);
         self.file.write_all_at(bytes, offset).map_err(JobError::state(&self.path))
     }
 
@@ -59,23 +65,41 @@ impl Spool {
     }
 
     pub(crate) fn sync(&self) -> Result<(), JobError> {
-        self.file.sync_data().map_err(JobError::state(&self.path))
+        let (mut sums, failed) = (self.sums.lock(), JobError::state(&self.path));
+        let new = sums.extended(&self.file, WINDOW_BYTES + PIECE_BYTES as u64).map_err(&failed)?;
+        self.file.sync_data().map_err(&failed)?;
+        if new != *sums {
+            new.store(&sums_path(&self.path)).map_err(&failed)?;
+            *sums = new;
+        }
+        Ok(())
     }
 
     pub(crate) fn set_len(&self, bytes: u64) -> Result<(), JobError> {
+        if bytes == 0 {
+            if_present(fs::remove_file(sums_path(&self.path))).map_err(JobError::state(&self.path))?;
+        }
+        self.sums.lock().forget_from(bytes);
         self.file.set_len(bytes).map_err(JobError::state(&self.path))
     }
 
     pub(crate) fn len(&self) -> Result<u64, JobError> {
-        Ok(self.file.metadata().map_err(JobError::state(&self.path))?.len())
+        let sums = self.sums.lock();
+        self.file.metadata().and_then(|it| sums.check_length(it.len())).map_err(JobError::state(&self.path))
     }
 
     pub(crate) fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<(), JobError> {
-        self.file.read_exact_at(buffer, offset).map_err(JobError::state(&self.path))
+        let checked = self.sums.lock().check(&self.file, offset..offset + buffer.len() as u64);
+        checked.and_then(|()| self.file.read_exact_at(buffer, offset)).map_err(JobError::state(&self.path))
     }
 
     pub(crate) fn forget_before(&self, offset: u64) {
+        let offset = offset - offset % BLOCK_BYTES;
         // On a file system without holes the file just grows.
         let _ = fallocate(&self.file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, offset);
     }
+}
+
+fn sums_path(spool: &Path) -> PathBuf {
+    spool.with_extension("sums")
 }
