@@ -134,6 +134,8 @@ pub enum DiskNews {
     Failed,
     /// It takes writes again, and has room for a copy.
     Mended,
+    /// The guest waits for it, and it has finished nothing for seconds. That counts as a failure only beside two good copies.
+    Lagging,
 }
 
 /// What the log has made of a view's replicas so far.

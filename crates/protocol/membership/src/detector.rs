@@ -38,6 +38,8 @@ const HEALING_GRACE: Duration = Duration::from_millis(3400);
 const FAR_PATIENCE: Duration = Duration::from_millis(250);
 /// The oldest members are relays: the voters, and one to stand in for a voter that is drained.
 const RELAYS: usize = MAX_VOTERS + 1;
+/// For how long a disk must have been out of doubt to be steady. Disks that have stopped together do not all go on at once.
+const STEADY: Duration = Duration::from_millis(1500);
 const MAX_NAMED: usize = 16;
 /// All of a node's close links must fall silent within `SILENCE` of each other. Otherwise its complaint of the first
 /// gets out over the last, and the others take it for wider trouble.
@@ -85,6 +87,8 @@ pub(crate) struct Detector {
     pub roll: RollCall,
     /// Whether this node's disk is in doubt.
     pub doubts_disk: bool,
+    /// When each disk that has lately been in doubt will be steady.
+    steady_at: BTreeMap<NodeId, Duration>,
     /// The member that is overdue, and since when.
     overdue: Option<(NodeId, Duration)>,
 }
@@ -130,6 +134,7 @@ impl Detector {
             wider_trouble_at: None,
             roll: RollCall::default(),
             doubts_disk: false,
+            steady_at: BTreeMap::new(),
             overdue: None,
         }
     }
@@ -204,6 +209,7 @@ impl Detector {
             link.next_beat_at = self.now;
         }
         (link.echo, link.report, link.doubts_disk) = (Some(beat.sent_at), beat.report, beat.doubts_disk);
+        self.steady_at.extend(beat.doubts_disk.then_some((from, self.awake + STEADY)));
         link.has_answered |= beat.echo.is_some();
         self.renewed_at = self.renewed_at.max(beat.echo.unwrap_or_default().min(self.now));
         if let Some(call) = beat.call {
@@ -227,6 +233,8 @@ impl Detector {
     /// Works out who is silent, and sends the heartbeats that are due.
     pub fn review(&mut self, out: &mut Outbox) {
         self.review_silence();
+        self.steady_at.retain(|_, at| *at > self.awake);
+        self.steady_at.extend(self.doubts_disk.then_some((self.me, self.awake + STEADY)));
         let call = self.roll.open_call(self.awake);
         let confirms = call.is_some_and(|call| self.can_confirm(call));
         if std::mem::replace(&mut self.roll.confirms, confirms) != confirms {
@@ -295,6 +303,11 @@ impl Detector {
     pub fn doubtful_disks(&self) -> Vec<NodeId> {
         let others = self.members().filter(|(_, link)| link.doubts_disk).map(|(node, _)| node);
         others.chain(self.doubts_disk.then_some(self.me)).collect()
+    }
+
+    /// Whether a member is heard, and has not doubted its disk of late.
+    pub fn has_steady_disk(&self, node: NodeId) -> bool {
+        self.unheard_for(node) < LATE && !self.steady_at.contains_key(&node)
     }
 
     pub fn troubled_for(&self) -> Duration {

@@ -313,6 +313,7 @@ impl Membership {
             Body::Excuse => self.propose(Command::Excuse(from)),
             Body::SpillRoom(pages) => self.propose(Command::SpillRoom(from, pages)),
             Body::Suspension(view, step) => self.propose(Command::Suspension(view, step)),
+            Body::Disk(_, node, DiskNews::Lagging) if !self.lags_behind_two_others(node) => {}
             Body::Disk(view, node, news) => self.propose(Command::Disk { view, node, news }),
             Body::Claim(view, is_met) => self.propose(Command::Claim { view, node: from, is_met }),
             Body::SecondParityLost(view) => self.propose(Command::SecondParityLost { view, node: from }),
@@ -321,6 +322,12 @@ impl Membership {
             Body::Farewell => {}
         }
         false
+    }
+
+    /// Disks that share a device stop together, and to give one of them up would cost a copy and gain nothing.
+    fn lags_behind_two_others(&self, node: NodeId) -> bool {
+        let is_steady = |other| self.detector.has_steady_disk(other);
+        self.ledger().is_some_and(|ledger| ledger.can_do_without_copy_of(node, is_steady))
     }
 
     fn handle_application(&mut self, from: NodeId, member: Member) {

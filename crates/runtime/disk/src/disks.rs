@@ -25,6 +25,8 @@ const TICK: Duration = Duration::from_millis(500);
 const IDLE: Duration = Duration::from_millis(100);
 /// How long the host may take over one step of work before its disk counts as stalled.
 const STALLED: Duration = Duration::from_secs(10);
+/// How long it may take while the guest waits, before its disk counts as lagging.
+const LAGGING: Duration = Duration::from_secs(2);
 /// How long the host may take over a test before its disk is in doubt.
 const TEST_PATIENCE: Duration = Duration::from_millis(500);
 /// How long a node that has the devices after a loss may get nowhere with that view. Its replicas have as long for an answer.
@@ -44,13 +46,17 @@ pub struct Disks {
     test: Arc<Mutex<Test>>,
     pulse: Pulse,
     lacks_files: Arc<AtomicBool>,
+    awaited: Awaited,
 }
+
+/// Each event that the guest may wait for has a clone of this, until the thread is done with it.
+type Awaited = Arc<()>;
 
 enum Event {
     View(ViewRecord),
     Ruling(Ruling),
-    Requests(ViewId, Vec<DiskRequest>),
-    Message(NodeId, Message),
+    Requests(ViewId, Vec<DiskRequest>, Awaited),
+    Message(NodeId, Message, Option<Awaited>),
     ReadOut(String, Sender<Result<Extents, Error>>),
     TieToShare(ViewId, Sender<Result<(), Error>>),
     FindRemovedCopy(Sender<Result<Option<RemovedCopy>, Error>>),
@@ -113,6 +119,7 @@ impl Disks {
             test,
             pulse,
             lacks_files,
+            awaited: Awaited::default(),
         }
     }
 
@@ -140,12 +147,14 @@ impl Disks {
     /// Carries out a request, on the node with the devices. Writes and flushes come in the order of their ids,
     /// once in each view, and only after their epoch has committed.
     pub fn submit(&self, view: ViewId, request: DiskRequest) {
-        self.post(Event::Requests(view, vec![request]));
+        self.post(Event::Requests(view, vec![request], self.awaited.clone()));
     }
 
     /// Takes what another node's `send` was given.
     pub fn handle_message(&self, from: NodeId, bytes: &[u8]) -> Result<(), Error> {
-        self.post(Event::Message(from, Message::decode(bytes)?));
+        let message = Message::decode(bytes)?;
+        let awaited = message.may_hold_guest_up().then(|| self.awaited.clone());
+        self.post(Event::Message(from, message, awaited));
         Ok(())
     }
 
@@ -156,9 +165,13 @@ impl Disks {
 
     /// How the disks are. It never waits for them.
     pub fn health(&self) -> Health {
-        let is_replica = self.ruling.lock().replicas.iter().any(|replica| replica.node == self.me);
-        let stall = Some(self.pulse.silence()).filter(|&silence| is_replica && silence > STALLED);
+        let stall = Some(self.pulse.silence()).filter(|&silence| self.is_replica() && silence > STALLED);
         stall.map_or_else(|| self.status.lock().health.clone(), Health::Stalled)
+    }
+
+    /// Whether the guest waits for this node's copy, and its disk has finished nothing for seconds.
+    pub fn is_lagging(&self) -> bool {
+        self.is_replica() && Arc::strong_count(&self.awaited) > 1 && self.pulse.silence() > LAGGING
     }
 
     /// The last change that the guest was told of in this view, if this node has the devices.
@@ -247,6 +260,10 @@ impl Disks {
         answer.recv().expect("the thread outlives its handle")
     }
 
+    fn is_replica(&self) -> bool {
+        self.ruling.lock().replicas.iter().any(|replica| replica.node == self.me)
+    }
+
     fn post(&self, event: Event) {
         self.events.send(event).expect("the thread outlives its handle");
     }
@@ -296,11 +313,11 @@ impl<O: Outside> Driver<O> {
 
     /// Requests that have queued up go together, so that they share their syncs. The board's bounds hold for a group.
     fn handle_in_groups(&mut self, mut event: Event, queue: &Receiver<Event>) {
-        while let Event::Requests(view, requests) = &mut event
+        while let Event::Requests(view, requests, _) = &mut event
             && let Ok(next) = queue.try_recv()
         {
             match next {
-                Event::Requests(same, more) if same == *view => requests.extend(more),
+                Event::Requests(same, more, _) if same == *view => requests.extend(more),
                 next => self.handle(std::mem::replace(&mut event, next)),
             }
         }
@@ -311,8 +328,10 @@ impl<O: Outside> Driver<O> {
         match event {
             Event::View(view) => self.enter_view(view),
             Event::Ruling(ruling) => self.replication.handle_ruling(&ruling, &mut self.outside),
-            Event::Requests(view, requests) => self.replication.submit(view, requests, &mut self.outside),
-            Event::Message(from, message) => {
+            Event::Requests(view, requests, _awaited) => {
+                self.replication.submit(view, requests, &mut self.outside)
+            }
+            Event::Message(from, message, _awaited) => {
                 self.replication.handle_message(from, message, &mut self.outside)
             }
             Event::Test => {

@@ -90,6 +90,14 @@ impl Order {
 }
 
 impl Message {
+    /// Whether one of the guest's requests may wait for it.
+    pub(crate) fn may_hold_guest_up(&self) -> bool {
+        matches!(
+            self.body,
+            Body::Order(Order::Change { .. }) | Body::Answer(_) | Body::Fetch(_) | Body::Fetched(_)
+        )
+    }
+
     /// The bytes to send.
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("a message is plain data")

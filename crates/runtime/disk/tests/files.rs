@@ -283,6 +283,23 @@ fn disk_holds_up_a_failover_only_if_it_inherits_the_devices_and_hangs() {
 }
 
 #[test]
+fn hung_disk_lags_only_while_the_guest_waits_for_it() {
+    let [a, b] = folders();
+    let mut cluster = Cluster::boot(a.path(), b.path());
+    cluster.write(0, b"written!").unwrap();
+    let draft = b.path().join(format!("disks/run-{RUN}/view-2.new"));
+    assert!(std::process::Command::new("mkfifo").arg(&draft).status().unwrap().success());
+    cluster.nodes[&2].begin_test();
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert!(!cluster.nodes[&2].is_lagging());
+    cluster.submit(DiskOp::Flush);
+    cluster.run_until(|cluster| cluster.nodes[&2].is_lagging());
+    let pipe = b.path().join("pipe");
+    fs::rename(draft, &pipe).and_then(|()| fs::read(pipe)).unwrap();
+    cluster.run_until(|cluster| cluster.pending.is_empty() && !cluster.nodes[&2].is_lagging());
+}
+
+#[test]
 fn disk_that_fails_its_test_or_hangs_in_it_is_in_doubt_and_keeps_its_record() {
     let [a, b] = folders();
     let mut cluster = Cluster::boot(a.path(), b.path());

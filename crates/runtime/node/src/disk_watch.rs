@@ -1,7 +1,7 @@
 //! What a node tells the log of the disks, and the disks of the log.
 //!
 //! A bad disk costs a replica, and never its node, whose memory is sound. The primary tells of replicas that are sealed or
-//! have failed. A node tells of its own disk when that hangs, and when it is fit for a replica again.
+//! have failed. A node tells of its own disk when that lags or hangs, and when it is fit for a replica again.
 //!
 //! That takes seconds, which a loss cannot spare. So while a member is late every node tests its disk, and the failover passes
 //! over those that are in doubt. A doubt costs neither a view nor a copy, so a disk that is only busy may raise one.
@@ -33,17 +33,17 @@ const RELAPSE: Duration = Duration::from_secs(30);
 
 /// Carries news both ways. It touches no file.
 pub(crate) fn relay(node: &Node) {
-    let (mut stalled_since, mut expected_loss) = (None, false);
+    let (mut stalled_since, mut lagging_since, mut expected_loss) = (None, None, false);
     loop {
         sleep(INTERVAL);
         let Some((_, guest)) = node.guest() else { continue };
         let (ruling, disks) = (guest.ruling(), guest.disks());
         let is_stalled = matches!(disks.health(), Health::Stalled(_));
-        stalled_since = stalled_since.or(Some(Instant::now())).filter(|_| is_stalled);
-        let is_hung =
-            stalled_since.is_some_and(|since| since.elapsed() > NOTICE) || disks.holds_up_failover();
-        if is_hung && !ruling.bad_disks.contains(&node.me.id) {
-            guest.report_disk(ruling.view, node.me.id, DiskNews::Failed);
+        let is_hung = has_lasted(&mut stalled_since, is_stalled) || disks.holds_up_failover();
+        let lags = has_lasted(&mut lagging_since, disks.is_lagging());
+        if (is_hung || lags) && !ruling.bad_disks.contains(&node.me.id) {
+            let news = if is_hung { DiskNews::Failed } else { DiskNews::Lagging };
+            guest.report_disk(ruling.view, node.me.id, news);
         }
         let expects_loss = guest.expects_loss();
         if expects_loss && !expected_loss {
@@ -55,6 +55,12 @@ pub(crate) fn relay(node: &Node) {
         let (view, news) = disks.news();
         news.into_iter().for_each(|(about, news)| guest.report_disk(view, about, news));
     }
+}
+
+/// Whether something that `holds` now has done so at every look for a [`NOTICE`].
+fn has_lasted(since: &mut Option<Instant>, holds: bool) -> bool {
+    *since = since.or(Some(Instant::now())).filter(|_| holds);
+    since.is_some_and(|since| since.elapsed() > NOTICE)
 }
 
 /// Tells the log when this node's bad disk works again. It may hang with that disk.

@@ -1,7 +1,7 @@
 //! What becomes of the replicas within a view.
 
 use serde::{Deserialize, Serialize};
-use spanvm_units::{DiskNews, NodeId, Replica, View};
+use spanvm_units::{DiskNews, MIN_COPIES, NodeId, Replica, View};
 
 use super::{Change, Ledger};
 
@@ -20,7 +20,10 @@ impl Ledger {
             DiskNews::Sealed => {
                 self.replicas.current.iter_mut().filter(|it| it.node == node).for_each(|it| it.seeded = true)
             }
-            DiskNews::Failed if self.view.member(node).is_some() && self.planner.bad_disks.insert(node) => {
+            DiskNews::Lagging if !self.can_do_without_copy_of(node, |_| true) => return,
+            DiskNews::Failed | DiskNews::Lagging
+                if self.view.member(node).is_some() && self.planner.bad_disks.insert(node) =>
+            {
                 self.record(format!(
                     "the disk of node {node} is full, failing or hung, so its replica is given up"
                 ))
@@ -28,12 +31,18 @@ impl Ledger {
             DiskNews::Mended if self.planner.bad_disks.remove(&node) => {
                 self.record(format!("the disk of node {node} works again"))
             }
-            DiskNews::Failed | DiskNews::Mended => return,
+            DiskNews::Failed | DiskNews::Lagging | DiskNews::Mended => return,
         }
         // The devices move only with a view, which needs memory to be whole. Until then they do without a copy beside them.
         let kept = self.commits.whole.then_some(self.view.devices);
         self.planner.give_up_bad_replicas(&mut self.replicas.current, kept);
         self.review();
+    }
+
+    /// Whether a write would have enough good copies among the other replicas that `count`.
+    pub(crate) fn can_do_without_copy_of(&self, node: NodeId, count: impl Fn(NodeId) -> bool) -> bool {
+        let others = self.replicas.current.iter().filter(|it| it.node != node && count(it.node));
+        self.planner.good_copies(&Vec::from_iter(others.copied())) >= MIN_COPIES
     }
 
     /// The view that changes only the replicas, if one is due. Only devices with no good copy beside them do not wait for a fill.

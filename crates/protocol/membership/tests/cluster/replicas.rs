@@ -180,3 +180,29 @@ fn failover_passes_over_disks_in_doubt_which_costs_neither_a_view_nor_a_copy() {
         assert_eq!(copies(&world), keepers.map(|rank| members[rank]), "case {seed}");
     }
 }
+
+#[test]
+fn copy_that_lags_behind_two_others_is_given_up() {
+    for (nodes, rank) in [(3, 0), (3, 2), (5, 0), (5, 1), (30, 2)] {
+        let (mut world, members) = settled(nodes, 0);
+        world.stop_disk(members[rank], true);
+        world.run_until(secs(4), |world| !copies(world).contains(&members[rank]));
+        assert_eq!(world.members(), members);
+    }
+}
+
+#[test]
+fn disks_that_stop_together_and_go_on_in_turn_keep_their_copies() {
+    for stopped in [&[0, 1][..], &[2, 1], &[0, 1, 2], &[2, 1, 0]] {
+        let (mut world, members) = settled(5, 0);
+        let before = world.view().id;
+        stopped.iter().for_each(|&rank| world.stop_disk(members[rank], true));
+        world.run(secs(6));
+        for &rank in stopped {
+            assert_eq!(world.status(members[4]).bad_disks, []);
+            world.stop_disk(members[rank], false);
+            world.run(secs(1));
+        }
+        assert_eq!((world.view().id, &copies(&world)[..]), (before, &members[..3]));
+    }
+}

@@ -32,6 +32,7 @@ pub struct Engine {
     /// Whether its disk is full or hangs.
     pub has_bad_disk: bool,
     pub has_slow_disk: bool,
+    pub disk_stopped_at: Option<Duration>,
     /// How much longer than memory a replica takes to be filled from this node.
     pub fill_lag: Duration,
     last_cut: Epoch,

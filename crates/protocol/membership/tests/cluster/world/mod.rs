@@ -208,6 +208,10 @@ impl World {
         self.nodes.get_mut(&node).unwrap().engine.has_slow_disk = true;
     }
 
+    pub fn stop_disk(&mut self, node: NodeId, is_stopped: bool) {
+        self.nodes.get_mut(&node).unwrap().engine.disk_stopped_at = is_stopped.then_some(self.now);
+    }
+
     pub fn slow_fills_down(&mut self, lag: Duration) {
         self.nodes.values_mut().for_each(|node| node.engine.fill_lag = lag);
     }
@@ -291,6 +295,10 @@ impl World {
             (false, true) => news.push((id, DiskNews::Mended)),
             _ => {}
         }
+        if engine.disk_stopped_at.is_some_and(|at| self.now > at + secs(3)) && !status.bad_disks.contains(&id)
+        {
+            news.push((id, DiskNews::Lagging));
+        }
         if view.devices == id && self.now >= engine.whole_at + engine.fill_lag {
             let can_seal = |node| self.nodes.get(&node).is_some_and(|it| !it.engine.has_bad_disk);
             let filled = status.replicas.iter().filter(|it| !it.seeded && can_seal(it.node));
@@ -340,7 +348,8 @@ impl World {
                 node.membership.handle_tick(node.offset + end.mul_f64(node.rate));
                 let is_in_doubt =
                     node.membership.expects_loss() && (node.engine.has_bad_disk || node.engine.has_slow_disk);
-                node.membership.set_disk_in_doubt(is_in_doubt);
+                let is_stopped = node.engine.disk_stopped_at.is_some_and(|at| end > at + secs(1));
+                node.membership.set_disk_in_doubt(is_in_doubt || is_stopped);
                 self.report_disks(id);
                 self.claim_room(id);
                 self.pump(id);
