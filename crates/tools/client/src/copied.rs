@@ -30,7 +30,7 @@ struct Stamp {
 /// Puts the streams in doubt if their folder is a copy or has been rolled back, and makes a new stamp.
 pub(crate) fn check(streams: &Path, run: RunId) -> io::Result<()> {
     for record in RECORDS.map(|name| streams.join(name)) {
-        Steps::open(&record, run)?.catch_up(|| put_in_doubt(&record))?;
+        Steps::catch_up(&record, run, || put_in_doubt(&record))?;
     }
     let path = |number| streams.join(format!("stamp-{number:x}"));
     let read = |number| {

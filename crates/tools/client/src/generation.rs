@@ -6,10 +6,12 @@
 //! These files can be in a backup too. So only an *original* one shows that the run has got no further: the very file that a client
 //! wrote while the guest ran. A file names its own inode, and no tool that puts its time of modification back can do so with its time of change.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::mpsc::{self, SyncSender};
 use std::thread;
 
@@ -21,6 +23,7 @@ use spanvm_units::ViewId;
 
 use crate::outlet::{FileId, identify};
 use crate::state::Run;
+use crate::witness::Writers;
 use crate::{Error, StateFolder, trusted, witness};
 
 const SECTOR_BYTES: usize = 512;
@@ -28,8 +31,8 @@ const SECTOR_BYTES: usize = 512;
 const MOST_RUNS: usize = 4;
 const NAME: &str = "generation";
 
-/// Held by whichever thread reads or writes one of the files.
-static FILES: Mutex<()> = Mutex::new(());
+/// A lock for each file, so that one whose disk hangs keeps nobody from the others.
+static LOCKS: Mutex<BTreeMap<PathBuf, Arc<Mutex<()>>>> = Mutex::new(BTreeMap::new());
 
 /// A file's generations, the latest run first.
 type Entries = Vec<(RunId, ViewId, FlushNumber, bool)>;
@@ -53,22 +56,34 @@ fn own_files(state: &StateFolder, run: &Run) -> impl Iterator<Item = PathBuf> + 
     run.disk.as_deref().map(beside).into_iter().chain([state.streams().join(NAME)])
 }
 
-fn witnesses_files(run: RunId) -> impl Iterator<Item = PathBuf> {
-    witness::folders(run).map(|folder| folder.join(NAME))
+fn witnesses(run: RunId) -> Writers<Generation> {
+    Writers::start(move |home| {
+        move |generation: Generation| {
+            if let Some(folder) = witness::folder_in(&home, run) {
+                let _ = generation.note_in(&folder.join(NAME), run, generation != Generation::FIRST);
+            }
+        }
+    })
+}
+
+fn lock_of(path: &Path) -> Arc<Mutex<()>> {
+    LOCKS.lock().entry(path.to_owned()).or_default().clone()
 }
 
 /// What each of a run's files outside its state folder says.
 pub(crate) fn outside(run: RunId, disk: Option<&Path>) -> Result<Vec<(PathBuf, Generation)>, Error> {
     let read = |path: PathBuf| Generation::read(&path, run).map(|generation| (path, generation));
-    let witnesses = witnesses_files(run).map(read).filter(Result::is_ok);
+    let witnesses = witness::folders(run).map(|folder| read(folder.join(NAME))).filter(Result::is_ok);
     disk.map(beside).map(read).into_iter().chain(witnesses).collect()
 }
 
 /// Makes a run's files, if they are not there. Nothing else does, so a late note cannot get in the way of a folder's removal.
 pub(crate) fn create_files(state: &StateFolder, run: &Run) -> Result<(), Error> {
     if run.is_witnessed {
-        witness::create(run.id);
-        witnesses_files(run.id).for_each(|path| _ = open(&path, true));
+        let id = run.id;
+        let create =
+            move |home: &Path| drop(witness::create_in(home, id).map(|it| open(&it.join(NAME), true)));
+        Writers::start(move |home| move |()| create(&home)).note(());
     }
     own_files(state, run)
         .try_for_each(|path| open(&path, true).map(drop).map_err(Error::file("write", &path)))
@@ -90,15 +105,21 @@ impl Generation {
 
     /// A file that is missing, or does not name the run, tells nothing.
     fn read(path: &Path, run: RunId) -> Result<Self, Error> {
-        let _alone = FILES.lock();
+        // A write that hangs has changed nothing yet.
+        let lock = lock_of(path);
+        let _alone = lock.try_lock_for(witness::PATIENCE);
         Ok(Self::among(&load(path).map_err(Error::file("read", path))?, run))
     }
 
     /// Durably raises the run's generation to this. A file that fails does not keep the others from it.
     pub fn note(self, state: &StateFolder, run: &Run) -> Result<(), Error> {
+        self.note_with(state, run, &witnesses(run.id))
+    }
+
+    fn note_with(self, state: &StateFolder, run: &Run, witnesses: &Writers<Self>) -> Result<(), Error> {
         let note = |path: PathBuf| self.note_in(&path, run.id, true).map_err(Error::file("write", &path));
         let outcomes = Vec::from_iter(own_files(state, run).map(note));
-        witnesses_files(run.id).for_each(|path| _ = self.note_in(&path, run.id, self != Self::FIRST));
+        witnesses.note(self);
         outcomes.into_iter().collect()
     }
 
@@ -112,7 +133,8 @@ impl Generation {
 
     fn write(self, path: &Path, run: RunId, syncs: bool) -> io::Result<()> {
         let Some(file) = open(path, false)? else { return Ok(()) };
-        let alone = FILES.lock();
+        let lock = lock_of(path);
+        let alone = lock.lock();
         let entries = load(path).unwrap_or_default();
         let Self { view, confirmed, is_original } = self.merge(Self::among(&entries, run));
         let others = entries.into_iter().filter(|&(other, ..)| other != run);
@@ -169,8 +191,9 @@ impl Recorder {
         let _ = create_files(state, run);
         let ((sender, generations), state, run) =
             (mpsc::sync_channel::<Generation>(1), state.clone(), run.clone());
+        let witnesses = witnesses(run.id);
         // A note that fails leaves an older generation, which is still true.
-        thread::spawn(move || generations.iter().for_each(|it| drop(it.note(&state, &run))));
+        thread::spawn(move || generations.iter().for_each(|it| drop(it.note_with(&state, &run, &witnesses))));
         Self { sender, sent: Generation::default() }
     }
 

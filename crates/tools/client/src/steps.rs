@@ -11,7 +11,7 @@ use std::path::Path;
 use spanvm_disk::RunId;
 
 use crate::copied::RECORDS;
-use crate::witness;
+use crate::witness::{self, Writers};
 
 /// The file has a count for each of the [`RECORDS`], and is less than a sector.
 const NAME: &str = "steps";
@@ -20,54 +20,69 @@ const COUNT_BYTES: usize = size_of::<u64>();
 /// The count of one stream.
 pub(crate) struct Steps {
     own: File,
-    witnesses: Vec<File>,
+    witnesses: Writers<u64>,
     position: u64,
 }
 
 impl Steps {
     /// `record` is the path of one of the [`RECORDS`].
     pub fn open(record: &Path, run: RunId) -> io::Result<Self> {
-        let index = RECORDS.iter().position(|name| record.ends_with(name)).expect("it is a stream's record");
-        let witnesses = witness::folders(run).flat_map(|folder| open(&folder.join(NAME))).collect();
-        Ok(Self {
-            own: open(&record.with_file_name(NAME))?,
-            witnesses,
-            position: (index * COUNT_BYTES) as u64,
-        })
+        let position = position_of(record);
+        let witnesses = Writers::start(move |home| {
+            let open = move || open(&witness::folder_in(&home, run)?.join(NAME)).ok();
+            let mut file = open();
+            move |count| {
+                // A slow disk may only now have made the witness.
+                file = file.take().or_else(&open);
+                file.iter().for_each(|file| _ = write(file, position, count));
+            }
+        });
+        Ok(Self { own: open(&record.with_file_name(NAME))?, witnesses, position })
     }
 
     /// If a witness is ahead, this calls `put_in_doubt`, and then takes over its count.
-    pub fn catch_up(&self, put_in_doubt: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
-        let most = self.witnesses.iter().flat_map(|file| self.read(file)).max().unwrap_or(0);
-        if most <= self.read(&self.own)? {
+    pub fn catch_up(
+        record: &Path,
+        run: RunId,
+        put_in_doubt: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<()> {
+        let (own, position) = (open(&record.with_file_name(NAME))?, position_of(record));
+        let witnesses = witness::folders(run).flat_map(|folder| File::open(folder.join(NAME)));
+        let most = witnesses.flat_map(|file| read(&file, position)).max().unwrap_or(0);
+        if most <= read(&own, position)? {
             return Ok(());
         }
-        put_in_doubt().and_then(|()| self.write(&self.own, most)).and_then(|()| self.sync())
+        put_in_doubt().and_then(|()| write(&own, position, most)).and_then(|()| own.sync_data())
     }
 
     /// Counts one more. It must be durable if the stream's record is, or a loss of power would look like a rollback.
     pub fn add(&self, is_durable: bool) -> io::Result<()> {
-        let count = self.read(&self.own)?.saturating_add(1);
-        self.write(&self.own, count)?;
+        let count = read(&self.own, self.position)?.saturating_add(1);
+        write(&self.own, self.position, count)?;
         if is_durable {
             self.sync()?;
         }
-        self.witnesses.iter().for_each(|file| _ = self.write(file, count));
+        self.witnesses.note(count);
         Ok(())
     }
 
     pub fn sync(&self) -> io::Result<()> {
         self.own.sync_data()
     }
+}
 
-    fn read(&self, file: &File) -> io::Result<u64> {
-        let mut bytes = [0; COUNT_BYTES];
-        file.read_exact_at(&mut bytes, self.position).map(|()| u64::from_le_bytes(bytes))
-    }
+fn position_of(record: &Path) -> u64 {
+    let index = RECORDS.iter().position(|name| record.ends_with(name)).expect("it is a stream's record");
+    (index * COUNT_BYTES) as u64
+}
 
-    fn write(&self, file: &File, count: u64) -> io::Result<()> {
-        file.write_all_at(&count.to_le_bytes(), self.position)
-    }
+fn read(file: &File, position: u64) -> io::Result<u64> {
+    let mut bytes = [0; COUNT_BYTES];
+    file.read_exact_at(&mut bytes, position).map(|()| u64::from_le_bytes(bytes))
+}
+
+fn write(file: &File, position: u64, count: u64) -> io::Result<()> {
+    file.write_all_at(&count.to_le_bytes(), position)
 }
 
 /// A new file is written and not merely sized, so that counting needs no room.

@@ -4,7 +4,10 @@
 //! back with it shows it, by a later [generation](crate::generation) or a higher [count](crate::steps). One is in the user's home and
 //! one in `/var/tmp`, since the state folder may share a file system with either. They outlive the run, as its backups may.
 //!
-//! A witness that is missing tells nothing, so no run fails for want of one.
+//! A witness that is missing tells nothing, so no run fails for want of one. Nor does one wait long to [write](Writers) to it.
+//! Reading does wait, since a witness that is only slow may be the one that exposes a rollback.
+
+mod writers;
 
 use std::cmp::Reverse;
 use std::os::unix::fs::MetadataExt;
@@ -14,6 +17,7 @@ use std::{fs, thread};
 use spanvm_control::folder;
 use spanvm_disk::RunId;
 
+pub(crate) use self::writers::{PATIENCE, Writers};
 use crate::state::state_home;
 
 /// The witnesses of so many runs are kept, and the oldest go once there are a tenth more.
@@ -21,17 +25,21 @@ const KEPT_RUNS: usize = 1000;
 
 /// A run's witnesses that exist.
 pub(crate) fn folders(run: RunId) -> impl Iterator<Item = PathBuf> {
-    homes().filter(|home| is_own(home)).map(move |home| home.join(run.to_string())).filter(|it| it.is_dir())
+    homes().filter_map(move |home| folder_in(&home, run))
 }
 
-/// Makes those that are missing, as far as it can.
-pub(crate) fn create(run: RunId) {
-    for home in homes() {
-        let has_home = is_own(&home) || folder::create_private(&home).is_ok();
-        if has_home && fs::create_dir(home.join(run.to_string())).is_ok() {
-            thread::spawn(move || remove_oldest(&home, KEPT_RUNS));
-        }
+pub(crate) fn folder_in(home: &Path, run: RunId) -> Option<PathBuf> {
+    Some(home.join(run.to_string())).filter(|folder| is_own(home) && folder.is_dir())
+}
+
+/// Makes one if it is missing, as far as it can.
+pub(crate) fn create_in(home: &Path, run: RunId) -> Option<PathBuf> {
+    let has_home = is_own(home) || folder::create_private(home).is_ok();
+    if has_home && fs::create_dir(home.join(run.to_string())).is_ok() {
+        let home = home.to_owned();
+        thread::spawn(move || remove_oldest(&home, KEPT_RUNS));
     }
+    folder_in(home, run)
 }
 
 pub(crate) fn homes() -> impl Iterator<Item = PathBuf> {
