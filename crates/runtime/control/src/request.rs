@@ -77,6 +77,8 @@ pub enum Request {
     Room,
     /// If your copy has lost files that you cannot put back, the replies are its [`Reply::CopyPart`]s. Then comes `Done`.
     RemovedCopy(RunId),
+    /// Call this member of your view. Once that is done, the rest of this connection goes to it.
+    Relay { run: RunId, to: NodeId },
 }
 
 /// What a node answers.

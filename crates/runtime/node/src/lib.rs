@@ -19,6 +19,7 @@ mod lookout;
 mod node;
 mod past;
 mod process;
+mod relay;
 mod requests;
 mod resuming;
 mod sampler;

@@ -20,7 +20,7 @@ use crate::guest::Guest;
 use crate::node::{Node, Parting};
 use crate::session::Caller;
 use crate::visit::Visit;
-use crate::{loading, resuming, session};
+use crate::{loading, relay, resuming, session};
 
 const HUNG: &str = "it hangs, as when its disk is full, failing or hung under memory that it has spilled";
 
@@ -41,7 +41,7 @@ pub(crate) fn serve(node: &Node, client: ClientStream) {
 }
 
 /// A client may rightly be silent for any time. One whose machine has gone must not keep a thread and a socket for ever.
-fn keep_alive(socket: &TcpStream) -> rustix::io::Result<()> {
+pub(crate) fn keep_alive(socket: &TcpStream) -> rustix::io::Result<()> {
     sockopt::set_tcp_keepidle(socket, PROBE_INTERVAL)?;
     sockopt::set_tcp_keepintvl(socket, PROBE_INTERVAL)?;
     sockopt::set_tcp_keepcnt(socket, MOST_UNANSWERED_PROBES)?;
@@ -68,6 +68,12 @@ fn answer_all(node: &Node, mut client: ClientStream) -> Result<(), WireError> {
                 Ok(guest) => return Visit { node, run, guest: &guest, view, mac }.serve(client),
                 Err(refusal) => Reply::Refused(refusal),
             },
+            Request::Relay { run, to } => {
+                match guest_of(node, run).and_then(|guest| relay::call(node, &guest, to)) {
+                    Ok(member) => return relay::serve(client, member),
+                    Err(refusal) => Reply::Refused(refusal),
+                }
+            }
             Request::Evict { run, nodes } => reply(
                 guest_of(node, run).map(|guest| nodes.iter().for_each(|&gone| guest.declare_gone(gone))),
             ),

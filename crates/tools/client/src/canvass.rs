@@ -2,8 +2,11 @@
 //!
 //! Each node is asked again and again by a thread of its own, so a silent one costs nothing. A large cluster is
 //! not asked all at once: the circle widens for as long as the caller keeps listening, and with each node that has no guest.
+//!
+//! Only the node with the devices and the leader can do some things. If one of them does not answer, it is also asked
+//! [through](crate::route) a member that does.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::net::SocketAddr;
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::thread;
@@ -12,10 +15,14 @@ use std::time::{Duration, Instant};
 use spanvm_control::{CallError, Connection, Description, Roster};
 use spanvm_transport::Keys;
 
+use crate::route::{self, Detour};
+
 const FIRST_CIRCLE: usize = 16;
 /// How often a node is asked, and how often one more is.
 const INTERVAL: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_secs(5);
+/// How long a member may be unheard before another takes its place in a detour.
+const DETOUR_PATIENCE: Duration = Duration::from_secs(1);
 
 /// What came of asking one node once.
 pub(crate) struct Sighting {
@@ -30,8 +37,15 @@ pub(crate) struct Canvass {
     asked: HashSet<SocketAddr>,
     heard: HashSet<SocketAddr>,
     next_widening: Instant,
-    sender: SyncSender<Sighting>,
-    sightings: Receiver<Sighting>,
+    began: Instant,
+    /// When each node that has answered on the direct path last did so.
+    answered_at: HashMap<SocketAddr, Instant>,
+    /// Detours that members have made possible, by the address that each stands for.
+    offered: HashMap<SocketAddr, Detour>,
+    /// Those that are being tried, and whether each has answered or failed to.
+    tried: Vec<(Detour, bool)>,
+    sender: SyncSender<(Sighting, Option<Detour>)>,
+    sightings: Receiver<(Sighting, Option<Detour>)>,
 }
 
 impl Canvass {
@@ -45,6 +59,10 @@ impl Canvass {
             asked: HashSet::new(),
             heard: HashSet::new(),
             next_widening: Instant::now() + INTERVAL,
+            began: Instant::now(),
+            answered_at: HashMap::new(),
+            offered: HashMap::new(),
+            tried: Vec::new(),
             sender,
             sightings,
         };
@@ -56,8 +74,7 @@ impl Canvass {
     pub fn ask(&mut self, address: SocketAddr) -> bool {
         let is_new = self.asked.insert(address);
         if is_new {
-            let (keys, sender) = (self.keys.clone(), self.sender.clone());
-            thread::spawn(move || keep_asking(address, &keys, &sender));
+            self.start_asking(address, None);
         }
         is_new
     }
@@ -70,7 +87,7 @@ impl Canvass {
 
     /// Whether every node that has been asked has answered or failed to.
     pub fn has_heard_all_asked(&self) -> bool {
-        self.heard.len() == self.asked.len()
+        self.heard.len() == self.asked.len() && self.tried.iter().all(|&(_, is_heard)| is_heard)
     }
 
     /// Whether that holds of every node that it knows of.
@@ -84,7 +101,16 @@ impl Canvass {
             self.next_widening = Instant::now() + INTERVAL;
             self.widen();
         }
-        let sighting = self.sightings.recv_timeout(wait.min(INTERVAL)).ok()?;
+        let (sighting, detour) = self.sightings.recv_timeout(wait.min(INTERVAL)).ok()?;
+        if sighting.answer.is_ok() {
+            route::learn(sighting.address, detour);
+        }
+        if detour.is_some() {
+            self.tried.iter_mut().for_each(|(it, is_heard)| *is_heard |= Some(*it) == detour);
+            return sighting.answer.is_ok().then_some(sighting);
+        }
+        self.note_detours(&sighting);
+        self.try_detours();
         let has_guest = sighting.answer.as_ref().is_ok_and(|node| node.activity.run().is_some());
         if self.heard.insert(sighting.address) && !has_guest {
             self.widen();
@@ -92,19 +118,60 @@ impl Canvass {
         Some(sighting)
     }
 
+    fn note_detours(&mut self, &Sighting { address: through, ref answer }: &Sighting) {
+        let Ok(node) = answer else {
+            self.answered_at.remove(&through);
+            return;
+        };
+        self.answered_at.insert(through, Instant::now());
+        let Some(status) = node.activity.run().and_then(|run| node.guest(run)) else { return };
+        let needed = status.leader.into_iter().chain([status.roster.devices]);
+        for to in needed.filter(|it| *it != node.member.id).filter_map(|it| status.roster.member(it)) {
+            self.offered.insert(to.address, Detour { through, run: status.run, to: to.id });
+        }
+    }
+
+    fn try_detours(&mut self) {
+        for (address, detour) in self.offered.clone() {
+            let had_its_chance = self.heard.contains(&address) || self.began.elapsed() >= INTERVAL;
+            let is_missing = self.asked.contains(&address) && !self.answered_at.contains_key(&address);
+            let is_live = |it: &Detour| {
+                self.answered_at.get(&it.through).is_some_and(|at| at.elapsed() < DETOUR_PATIENCE)
+            };
+            let is_tried =
+                self.tried.iter().any(|(it, _)| *it == detour || it.to == detour.to && is_live(it));
+            if had_its_chance && is_missing && !is_tried {
+                self.tried.push((detour, false));
+                self.start_asking(address, Some(detour));
+            }
+        }
+    }
+
+    fn start_asking(&self, address: SocketAddr, detour: Option<Detour>) {
+        let (keys, sender) = (self.keys.clone(), self.sender.clone());
+        thread::spawn(move || keep_asking(address, detour, &keys, &sender));
+    }
+
     fn widen(&mut self) {
         while self.unasked.pop_front().is_some_and(|address| !self.ask(address)) {}
     }
 }
 
-fn keep_asking(address: SocketAddr, keys: &Keys, sender: &SyncSender<Sighting>) {
+fn keep_asking(
+    address: SocketAddr,
+    detour: Option<Detour>,
+    keys: &Keys,
+    sender: &SyncSender<(Sighting, Option<Detour>)>,
+) {
+    let open =
+        || detour.map_or_else(|| Connection::open(address, keys, PATIENCE), |it| it.open(keys, PATIENCE));
     let mut kept = None;
     loop {
-        let connection = kept.take().map_or_else(|| Connection::open(address, keys, PATIENCE), Ok);
+        let connection = kept.take().map_or_else(open, Ok);
         let answer = connection.and_then(|mut connection: Connection| {
             connection.describe().inspect(|_| kept = Some(connection))
         });
-        if sender.send(Sighting { address, answer }).is_err() {
+        if sender.send((Sighting { address, answer }, detour)).is_err() {
             return;
         }
         thread::sleep(INTERVAL);

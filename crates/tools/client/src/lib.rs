@@ -57,6 +57,7 @@ mod report;
 mod rescue;
 mod resume;
 mod root_disk;
+mod route;
 mod run;
 mod session;
 mod shutdown;

@@ -12,7 +12,7 @@ use crate::local::LocalNodes;
 use crate::state::Nodes;
 use crate::target::Target;
 use crate::waiting::Wait;
-use crate::{Error, NodeName, Size, StateFolder, Subject};
+use crate::{Error, NodeName, Size, StateFolder, Subject, route};
 
 const INTERVAL: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -55,8 +55,8 @@ pub fn drain(subject: &Subject, name: NodeName) -> Result<(), Error> {
         ));
         if let Some(member) = status.roster.member(status.leader.unwrap_or(status.roster.devices)) {
             let request = Request::Drain { run: target.run, node };
-            let asked = Connection::open(member.address, &target.keys, PATIENCE)
-                .and_then(|mut to| to.order(&request));
+            let asked =
+                route::open(member.address, &target.keys, PATIENCE).and_then(|mut to| to.order(&request));
             if let Err(CallError::Refused(reason)) = asked
                 && status_of(&mut target)?.roster.member(node).is_some()
             {

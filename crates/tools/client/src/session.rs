@@ -12,14 +12,14 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use spanvm_board::{FsRequest, StreamId};
 use spanvm_control::wire::{self, WireError};
-use spanvm_control::{CallError, Connection, Downstream, INPUT_WINDOW_BYTES, InputProgress, Offsets};
+use spanvm_control::{CallError, Downstream, INPUT_WINDOW_BYTES, InputProgress, Offsets};
 use spanvm_control::{Request, Upstream};
 use spanvm_transport::{ClientReader, ClientWriter, Keys};
 
-use crate::Error;
 use crate::host_files::{FileServer, Replies};
 use crate::notice::{Notice, Notifier};
 use crate::streams::Streams;
+use crate::{Error, route};
 
 const PIECE_BYTES: usize = 128 << 10;
 /// Beyond this, frames are dropped, as a switch would drop them.
@@ -82,7 +82,7 @@ impl Session {
         attach: &Request,
         outbound: &Outbound,
     ) -> Result<Self, CallError> {
-        let mut connection = Connection::open(address, keys, patience)?;
+        let mut connection = route::open(address, keys, patience)?;
         connection.order(attach)?;
         let (reader, writer) = connection.split();
         // The reader decides when the node has been silent for too long.

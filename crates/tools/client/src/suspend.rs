@@ -26,7 +26,7 @@ use crate::state::{Run, Stage};
 use crate::target::Target;
 use crate::waiting::Wait;
 use crate::watch::events::{self, Event};
-use crate::{Error, StateFolder, Subject, detach, load_keys, replicas};
+use crate::{Error, StateFolder, Subject, detach, load_keys, replicas, route};
 
 /// The exit status of a client whose guest is suspended: `EX_TEMPFAIL` of sysexits.h.
 pub(crate) const SUSPENDED: u8 = 75;
@@ -88,8 +88,7 @@ fn have_saved(target: &mut Target) -> Result<(), Error> {
 fn ask(target: &Target, GuestStatus { roster, leader, .. }: &GuestStatus) {
     if let Some(member) = roster.member(leader.unwrap_or(roster.devices)) {
         let request = Request::Suspend { run: target.run, view: roster.view };
-        let _ =
-            Connection::open(member.address, &target.keys, PATIENCE).and_then(|mut to| to.order(&request));
+        let _ = route::open(member.address, &target.keys, PATIENCE).and_then(|mut to| to.order(&request));
     }
 }
 

@@ -7,13 +7,13 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use spanvm_control::{CallError, Connection, Downstream, GuestState, Request, Upstream, wire};
+use spanvm_control::{CallError, Downstream, GuestState, Request, Upstream, wire};
 use spanvm_forward::{Forwarder, Station};
 use spanvm_transport::{ClientReader, ClientWriter};
 
-use crate::Error;
 use crate::target::Target;
 use crate::waiting::Wait;
+use crate::{Error, route};
 
 const SILENCE: Duration = Duration::from_secs(2);
 const INTERVAL: Duration = Duration::from_millis(50);
@@ -37,7 +37,7 @@ impl Link {
             let roster = &status.roster;
             let request = Request::Visit { run: target.run, view: roster.view, mac: self.station.mac() };
             let open = |address| -> Result<_, CallError> {
-                let mut connection = Connection::open(address, &target.keys, SILENCE)?;
+                let mut connection = route::open(address, &target.keys, SILENCE)?;
                 connection.order(&request).map(|()| connection.split())
             };
             let devices = roster.member(roster.devices).filter(|_| runs(status.state));
