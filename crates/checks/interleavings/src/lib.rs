@@ -9,7 +9,9 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
+use shuttle::rand::{Rng, thread_rng};
 use shuttle::scheduler::{PctScheduler, RandomScheduler};
 use shuttle::sync::mpsc::{self, Sender};
 use shuttle::thread::{self, JoinHandle};
@@ -111,7 +113,28 @@ impl Condvar {
         MutexGuard::unlocked(guard, || woken.recv().expect("a waker is used before it is dropped"));
     }
 
+    /// The time runs out for some waits, and for the rest never, so a lost wake-up is still a deadlock.
+    pub fn wait_for<T>(&self, guard: &mut MutexGuard<T>, _: Duration) -> WaitTimeoutResult {
+        let times_out = thread_rng().gen_ratio(1, 4);
+        if times_out {
+            MutexGuard::unlocked(guard, || ())
+        } else {
+            self.wait(guard)
+        }
+        WaitTimeoutResult(times_out)
+    }
+
     pub fn notify_one(&self) -> bool {
         self.0.pop().is_some_and(|waker| waker.send(()).is_ok())
+    }
+}
+
+/// How a [`Condvar::wait_for`] ended.
+pub struct WaitTimeoutResult(bool);
+
+impl WaitTimeoutResult {
+    /// Whether nobody ended it.
+    pub fn timed_out(&self) -> bool {
+        self.0
     }
 }

@@ -17,10 +17,10 @@ use parking_lot::Mutex;
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 /// A task takes milliseconds. The peers wait for another 1.6 s of silence before they act.
 const LOOKS_UNTIL_HUNG: u32 = 5;
-const ASLEEP: u32 = u32::MAX;
+/// A sleeper holds nothing, and on a busy host it may wait long for a core.
+const LOOKS_UNTIL_SLEEPER_IS_HUNG: u32 = 12;
 
-/// One worker's sign of progress: how many looks the watchdog has taken since the worker last gave one.
-#[derive(Default)]
+/// One worker's sign of progress: how many more looks the watchdog may take before the worker gives the next.
 #[repr(align(128))]
 pub(crate) struct Pulse(AtomicU32);
 
@@ -33,22 +33,19 @@ pub(crate) struct Watchdog {
 
 impl Pulse {
     pub fn beat(&self) {
-        self.0.store(0, Relaxed);
+        self.0.store(LOOKS_UNTIL_HUNG, Relaxed);
     }
 
-    /// Runs a wait that holds nothing, and so may take any time.
-    pub fn sleep(&self, wait: impl FnOnce()) {
-        self.0.store(ASLEEP, Relaxed);
-        wait();
-        self.beat();
+    pub fn beat_in_sleep(&self) {
+        self.0.store(LOOKS_UNTIL_SLEEPER_IS_HUNG, Relaxed);
     }
 
     fn age(&self) {
-        let _ = self.0.fetch_update(Relaxed, Relaxed, |looks| (looks < LOOKS_UNTIL_HUNG).then(|| looks + 1));
+        let _ = self.0.fetch_update(Relaxed, Relaxed, |looks| looks.checked_sub(1));
     }
 
     fn is_hung(&self) -> bool {
-        self.0.load(Relaxed) == LOOKS_UNTIL_HUNG
+        self.0.load(Relaxed) == 0
     }
 }
 
@@ -72,7 +69,7 @@ impl Watchdog {
 
     /// Watches one more worker.
     pub fn watch(&self) -> Arc<Pulse> {
-        let pulse = Arc::<Pulse>::default();
+        let pulse = Arc::new(Pulse(LOOKS_UNTIL_HUNG.into()));
         self.pulses.lock().push(pulse.clone());
         pulse
     }
@@ -115,11 +112,15 @@ mod tests {
     }
 
     #[test]
-    fn worker_may_sleep_for_any_time() {
+    fn worker_may_sleep_for_any_time_unless_it_is_stopped() {
         let watchdog = Watchdog::default();
-        watchdog.watch().sleep(|| {
-            (0..100).for_each(|_| watchdog.look());
+        let sleeper = watchdog.watch();
+        for _ in 0..100 {
+            sleeper.beat_in_sleep();
+            (1..LOOKS_UNTIL_SLEEPER_IS_HUNG).for_each(|_| watchdog.look());
             assert!(!watchdog.is_alarmed());
-        });
+        }
+        watchdog.look();
+        assert!(watchdog.is_alarmed());
     }
 }

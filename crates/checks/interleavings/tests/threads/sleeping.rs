@@ -67,9 +67,7 @@ impl Sleeper for Node {
         self.state.update(|state| state.is_interrupted = true);
     }
 
-    fn block(&self, wait: impl FnOnce()) {
-        wait();
-    }
+    fn beat(&self) {}
 }
 
 impl Node {

@@ -413,8 +413,8 @@ impl Sleeper for WorkerThread {
         self.pool.transport.wake();
     }
 
-    fn block(&self, wait: impl FnOnce()) {
-        self.pulse.sleep(wait);
+    fn beat(&self) {
+        self.pulse.beat_in_sleep();
     }
 }
 

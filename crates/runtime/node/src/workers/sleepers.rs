@@ -12,6 +12,9 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use spanvm_sync::atomic::Ordering::{Relaxed, SeqCst};
 use spanvm_sync::atomic::{AtomicUsize, fence};
 
+/// A sleeper beats this often, so that one whose thread has been stopped is noticed like any worker that hangs.
+const LONGEST_SLEEP: Duration = Duration::from_millis(250);
+
 /// A worker that is about to sleep.
 pub(super) trait Sleeper {
     /// Sends every message that is held back.
@@ -22,8 +25,8 @@ pub(super) trait Sleeper {
     fn listen(&self, until: Duration) -> bool;
     /// Ends a call of `listen`, or else the next.
     fn interrupt_listener(&self);
-    /// Runs a wait that may take any time.
-    fn block(&self, wait: impl FnOnce());
+    /// Shows the watchdog that the worker still runs.
+    fn beat(&self);
 }
 
 #[derive(Default)]
@@ -112,7 +115,13 @@ impl Sleepers {
             Some(until) if alarm < until => worker.interrupt_listener(),
             _ => {}
         }
-        worker.block(|| self.woken.wait(&mut state));
+        worker.beat();
+        // A sleeper whose time has run out cannot be notified until it waits again.
+        while self.woken.wait_for(&mut state, LONGEST_SLEEP).timed_out()
+            && !std::mem::take(&mut state.is_wake_pending)
+        {
+            worker.beat();
+        }
         true
     }
 }
