@@ -7,7 +7,7 @@
 **Fix.** The grace is 3.4 s: those 3 s, and the 250 ms in which a healed lane is dialed again. To deny it to a node that fell silent before the others
 would have mended this script alone: two faults at once would still wait 4 s, and a cut that also began in stages would cost a healthy node.
 
-A node that dies later, during the freeze, is [an open bug](last-words-renew-the-grace.md).
+A node that dies later, during the freeze, has [an account of its own](last-words-renew-the-grace.md).
 
 **Test.** `tests/defects/stalls/slow-thaw`, in which the stream now takes 4.3 to 4.5 s, and `member_that_stays_away_is_replaced_well_within_five_seconds_of_the_other_ones_return` in `membership`. `a_partition_that_heals_in_stages_evicts_nobody` is unchanged.
 

@@ -58,9 +58,10 @@ struct Link {
     /// By this node's clock.
     next_beat_at: Duration,
     next_probe_at: Duration,
+    /// The last of this node's heartbeats that the peer had heard when it gave its report.
+    echoed: Option<Duration>,
     /// By the peer's clock.
     echo: Option<Duration>,
-    has_answered: bool,
     doubts_disk: bool,
     report: Report,
 }
@@ -210,7 +211,7 @@ impl Detector {
         }
         (link.echo, link.report, link.doubts_disk) = (Some(beat.sent_at), beat.report, beat.doubts_disk);
         self.steady_at.extend(beat.doubts_disk.then_some((from, self.awake + STEADY)));
-        link.has_answered |= beat.echo.is_some();
+        link.echoed = link.echoed.max(beat.echo);
         self.renewed_at = self.renewed_at.max(beat.echo.unwrap_or_default().min(self.now));
         if let Some(call) = beat.call {
             let is_new = self.join_call(call);
@@ -352,7 +353,7 @@ impl Detector {
 
     /// Whether every member has shown that it hears this node, and is still heard.
     pub fn is_answered_by_all(&self) -> bool {
-        self.members().all(|(_, link)| link.has_answered && !link.is_silent(self.awake))
+        self.members().all(|(_, link)| link.echoed.is_some() && !link.is_silent(self.awake))
     }
 
     fn members(&self) -> impl Iterator<Item = (NodeId, &Link)> {
@@ -366,9 +367,14 @@ impl Detector {
     fn review_silence(&mut self) {
         let is_member = |node: &NodeId| *node == self.me || self.links.get(node).is_some_and(|l| l.is_member);
         let (mut silent, mut told, mut troubled) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
+        // What waited for this node through a pause may be a dead member's last words. It keeps this node frozen, and no more.
+        let mut told_in_pause = BTreeSet::new();
         for (node, link) in self.members().filter(|_| self.is_member) {
             if link.is_silent(self.awake) {
                 silent.push(node);
+            } else if link.is_close() && link.echoed.is_some_and(|at| at < self.woke_at) {
+                told_in_pause
+                    .extend(link.report.silent.iter().chain(&link.report.hearsay).copied().filter(is_member));
             } else if link.is_close() {
                 told.extend(link.report.silent.iter().copied().filter(is_member));
                 troubled.extend(link.report.hearsay.iter().copied().filter(is_member));
@@ -384,6 +390,7 @@ impl Detector {
         if troubled.len() > 1 || !self.has_lease() {
             self.wider_trouble_at = Some(self.awake);
         }
+        troubled.append(&mut told_in_pause);
         self.troubled = troubled;
         silent.truncate(MAX_NAMED);
         let report =

@@ -96,10 +96,8 @@ fn member_that_stays_away_is_replaced_well_within_five_seconds_of_the_other_ones
     }
 }
 
-/// Expected to fail: see journal/bugs/last-words-renew-the-grace.md.
 #[test]
-#[should_panic = "the failover is late"]
-fn expected_failure_member_that_dies_in_a_freeze_is_replaced_well_within_five_seconds_of_its_end() {
+fn member_that_dies_in_a_freeze_is_replaced_well_within_five_seconds_of_its_end() {
     let mut world = World::start(Setup::new(5, 0));
     let (dead, paused) = (world.members()[4], [world.members()[1], world.members()[2]]);
     paused.into_iter().for_each(|node| world.pause(node));
