@@ -18,3 +18,6 @@ the guest's memory, and not 60%. That is arithmetic, and was not measured.
 evicted as a newcomer, which costs another failover. In one run of the outside check's `churn`, four such failovers undid 1.46 s, 5 ms, 363 ms and 2 ms. To admit nobody
 for those seconds would not help, since the life that is then admitted dies as a member, which undoes 1.6 s. A stream that stood still for 9.3 s in that run
 began to before the first of them, and [had another cause](streams-wait-out-backoff.md).
+
+**Since then,** the leader withdraws an admitted joiner after 1.6 s of silence, where it waited for 5. `joiner_that_dies_while_its_view_is_put_off_costs_no_failover` shows it. A joiner that is paused for so long just then must apply anew.
+One that dies less than 1.6 s before its view cannot yet be told from a live one, and costs the failover that it would have cost as a member.

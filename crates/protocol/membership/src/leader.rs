@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use spanvm_units::{Epoch, NodeId, ViewId};
 
-use crate::detector::Detector;
+use crate::detector::{Detector, SILENCE};
 use crate::ledger::{Command, Ledger};
 use crate::log::Log;
 use crate::record::Role;
@@ -71,10 +71,11 @@ impl Leader {
 
     /// Calls the roll on suspects that can be spared, evicts them if all confirm, and gives up on applicants.
     pub fn watch_peers(&mut self, me: NodeId, log: &mut Log, detector: &mut Detector) {
-        let mut applicants = ledger(log).admission.applicants.iter().map(|applicant| applicant.member.id);
-        let absent = applicants.find(|&node| detector.unheard_for(node) >= APPLICANT_PATIENCE);
-        drop(applicants);
-        if let Some(node) = absent {
+        // One that is admitted has no longer than a member, or its view would take it in only to lose it.
+        let absent = ledger(log).admission.applicants.iter().find(|it| {
+            detector.unheard_for(it.member.id) >= if it.admitted { SILENCE } else { APPLICANT_PATIENCE }
+        });
+        if let Some(node) = absent.map(|applicant| applicant.member.id) {
             self.propose(log, Command::Withdraw(node));
         }
 

@@ -252,6 +252,19 @@ fn joiners_that_died_while_they_waited_for_a_rebuild_never_become_members() {
 }
 
 #[test]
+fn joiner_that_dies_while_its_view_is_put_off_costs_no_failover() {
+    let mut world = World::start(Setup::new(4, 0));
+    world.nodes.values_mut().for_each(|node| node.engine.is_in_grace = true);
+    let (members, joiner) = (world.members(), world.add_node());
+    world.run_until(secs(5), |world| world.engine(members[0]).is_quiescing);
+    world.crash(joiner);
+    world.run(secs(2));
+    world.nodes.values_mut().for_each(|node| node.engine.is_in_grace = false);
+    world.run(secs(10));
+    assert_eq!((world.members(), &world.oracle.evicted[..]), (members, &[][..]));
+}
+
+#[test]
 fn two_joiners_that_die_together_before_either_has_a_slab_are_survived() {
     for (nodes, step) in (3..6).flat_map(|nodes| (0..40).map(move |step| (nodes, step))) {
         let mut world = World::start(Setup { seeding: secs(1)..secs(2), ..Setup::new(nodes, step) });

@@ -18,6 +18,8 @@ pub struct Engine {
     pub departure: Option<Departure>,
     pub lanes: BTreeSet<NodeId>,
     pub is_quiescing: bool,
+    /// Whether it puts planned views off, as a real one does after a failover.
+    pub is_in_grace: bool,
     /// When this node's seeding and rebuilding will be done.
     pub whole_at: Duration,
     pub next_cut_at: Duration,
@@ -95,7 +97,10 @@ impl Engine {
         let is_due = (now >= self.next_cut_at || has_become_whole) && has_room && !self.is_frozen;
         (is_due || self.markers.contains_key(&next)).then(|| {
             (self.last_cut, self.said_whole) = (next.1, is_whole);
-            self.unstaged.push_back((next.1, Staged { whole: self.said_whole, quiesced: self.is_quiescing }));
+            self.unstaged.push_back((
+                next.1,
+                Staged { whole: self.said_whole, quiesced: self.is_quiescing && !self.is_in_grace },
+            ));
             next
         })
     }

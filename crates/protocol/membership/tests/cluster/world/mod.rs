@@ -292,7 +292,7 @@ impl World {
             (true, false) if status.replicas.iter().any(|it| it.node == id) => {
                 news.push((id, DiskNews::Failed))
             }
-            (false, true) => news.push((id, DiskNews::Mended)),
+            (false, true) if engine.disk_stopped_at.is_none() => news.push((id, DiskNews::Mended)),
             _ => {}
         }
         if engine.disk_stopped_at.is_some_and(|at| self.now > at + secs(3)) && !status.bad_disks.contains(&id)
