@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use spanvm_units::{View, ViewId};
 
-/// It doubles each time that it runs out, so that a disk which is only slow is waited for in the end.
+/// It doubles each time that it runs out, so that a disk which is only slow is waited for in the end. A prompt answer resets it.
 const FIRST_PATIENCE: Duration = Duration::from_secs(3);
 const MOST_PATIENCE: Duration = Duration::from_secs(60);
 
@@ -30,8 +30,14 @@ impl Claim {
     }
 
     /// Only the first answer counts.
-    pub fn handle_answer(&mut self, view: ViewId, is_met: bool) {
-        self.is_met = self.is_met.or((view == self.view).then_some(is_met));
+    pub fn handle_answer(&mut self, view: ViewId, is_met: bool, now: Duration) {
+        if view == self.view && self.is_met.is_none() {
+            self.is_met = Some(is_met);
+            let began_at = self.due_at - self.patience;
+            if is_met && now < began_at + FIRST_PATIENCE {
+                self.patience = FIRST_PATIENCE;
+            }
+        }
     }
 
     /// Gives up on a disk that has not answered in time, and says whether it just has.
@@ -46,5 +52,19 @@ impl Claim {
     /// What to tell the log, if that is known.
     pub fn answer(&self) -> Option<(ViewId, bool)> {
         Some((self.view, self.is_met?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn patience_comes_down_after_a_prompt_answer_but_not_after_a_slow_one() {
+        for (took_s, patience) in [(1, FIRST_PATIENCE), (20, MOST_PATIENCE)] {
+            let mut claim = Claim { due_at: MOST_PATIENCE, patience: MOST_PATIENCE, ..Claim::new() };
+            claim.handle_answer(ViewId(0), true, Duration::from_secs(took_s));
+            assert_eq!(claim.patience, patience);
+        }
     }
 }

@@ -262,7 +262,9 @@ impl Membership {
 
     /// Says whether this node holds the blocks that a view asks of its spill file, on a disk that answers.
     pub fn handle_claim(&mut self, view: ViewId, is_met: bool) {
-        self.claim.handle_answer(view, is_met);
+        if self.is_claimant() {
+            self.claim.handle_answer(view, is_met, self.detector.awake());
+        }
         if let Some(request) = self.news_of_claim().filter(|_| self.departure.is_none()) {
             self.ask_leader(request);
             self.settle(false);

@@ -68,11 +68,13 @@ pub(crate) fn watch_for_mending(node: &Node) {
     let is_bad = || node.guest().filter(|(_, guest)| guest.ruling().bad_disks.contains(&node.me.id));
     let is_needed = || node.guest().is_some_and(|(_, guest)| is_needed(&guest.ruling(), node.me.id));
     let expects_loss = || node.guest().is_some_and(|(_, guest)| guest.expects_loss());
-    let (mut rest, mut cut_for_need, mut cut_for_loss) = (FIRST_REST, None::<Instant>, None::<Instant>);
+    let (mut rest, mut cut_for_need, mut cut_for_loss) = (Duration::ZERO, None::<Instant>, None::<Instant>);
     loop {
+        let mended_at = Instant::now();
         while is_bad().is_none() {
             sleep(PROBE_INTERVAL);
         }
+        rest = next_rest(rest, mended_at.elapsed());
         let began = Instant::now();
         let may_cut = |last: Option<Instant>| last.is_none_or(|at| began - at > RELAPSE);
         while began.elapsed() < rest {
@@ -85,7 +87,6 @@ pub(crate) fn watch_for_mending(node: &Node) {
             }
             sleep(INTERVAL);
         }
-        rest = LONGEST_REST.min(2 * rest);
         while let Some((_, guest)) = is_bad() {
             if is_fit(node, &guest) {
                 let bad_in = || is_bad().map(|(_, guest)| guest.ruling().view);
@@ -95,6 +96,11 @@ pub(crate) fn watch_for_mending(node: &Node) {
             sleep(PROBE_INTERVAL);
         }
     }
+}
+
+/// A disk that has been good for as long as any rest has made up for its past.
+fn next_rest(last: Duration, good_for: Duration) -> Duration {
+    if good_for >= LONGEST_REST { FIRST_REST } else { (2 * last).clamp(FIRST_REST, LONGEST_REST) }
 }
 
 /// Repeats a report for a while, since the log may be between leaders. A disk that is bad in a later view may have failed anew.
@@ -135,6 +141,13 @@ mod tests {
     use std::cell::Cell;
 
     use super::*;
+
+    #[test]
+    fn rest_grows_with_each_relapse_and_comes_down_after_a_good_spell() {
+        let rests = std::iter::successors(Some(Duration::ZERO), |&last| Some(next_rest(last, RELAPSE)));
+        assert!(rests.skip(1).take(9).map(|it| it.as_secs()).eq([5, 10, 20, 40, 80, 160, 320, 600, 600]));
+        assert_eq!(next_rest(LONGEST_REST, LONGEST_REST), FIRST_REST);
+    }
 
     #[test]
     fn disk_that_fails_again_at_once_is_not_called_mended_again() {
