@@ -68,7 +68,7 @@ impl Connection {
 
     /// Reads one reply, for as long as the node is working on it. A refusal is an error.
     pub fn receive(&mut self) -> Result<Reply, CallError> {
-        receive_reply(&mut self.0)
+        receive_reply(&mut self.0, || ())
     }
 
     /// Sends a request and reads its reply.
@@ -108,10 +108,10 @@ impl Connection {
 }
 
 /// Like [`Connection::receive`], on one half of a connection.
-pub fn receive_reply(stream: &mut impl Read) -> Result<Reply, CallError> {
+pub fn receive_reply(stream: &mut impl Read, on_working: impl Fn()) -> Result<Reply, CallError> {
     loop {
         match wire::receive(stream)? {
-            Reply::Working => {}
+            Reply::Working => on_working(),
             Reply::Refused(reason) => return Err(CallError::Refused(reason)),
             Reply::Damaged(reason) => return Err(CallError::Damaged(reason)),
             reply => return Ok(reply),

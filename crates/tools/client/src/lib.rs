@@ -60,6 +60,7 @@ mod root_disk;
 mod route;
 mod run;
 mod session;
+mod shares;
 mod shutdown;
 mod size;
 mod snapshot;

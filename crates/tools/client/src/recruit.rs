@@ -93,8 +93,13 @@ impl Recruit {
 
     /// Sends a request, and waits until it is done.
     pub fn order(&mut self, request: &Request) -> Result<(), Error> {
+        self.order_watching(request, || ())
+    }
+
+    /// Like [`Self::order`], and tells of each sign that the node gets on with it.
+    pub fn order_watching(&mut self, request: &Request, on_progress: impl Fn()) -> Result<(), Error> {
         self.send(request)?;
-        match receive_reply(&mut self.reader) {
+        match receive_reply(&mut self.reader, on_progress) {
             Ok(Reply::Done) => Ok(()),
             Ok(_) => Err(self.failed(CallError::Unexpected)),
             Err(error) => Err(self.failed(error)),
@@ -104,7 +109,7 @@ impl Recruit {
     /// The free space under its folder, if its file system says.
     pub fn free_bytes(&mut self) -> Result<Option<u64>, Error> {
         self.send(&Request::Room)?;
-        match receive_reply(&mut self.reader) {
+        match receive_reply(&mut self.reader, || ()) {
             Ok(Reply::Room(bytes)) => Ok(bytes),
             Ok(_) => Err(self.failed(CallError::Unexpected)),
             Err(error) => Err(self.failed(error)),

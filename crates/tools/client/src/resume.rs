@@ -15,7 +15,7 @@ use spanvm_capacity::allow_many_files;
 use spanvm_control::{GuestState, Request, Roster};
 use spanvm_job::Job;
 use spanvm_membership::{Suspension, View, view_after_suspension};
-use spanvm_transport::{Keys, RESUMABLE_VERSIONS, VERSION};
+use spanvm_transport::{RESUMABLE_VERSIONS, VERSION};
 use spanvm_units::NodeId;
 
 use crate::backup::{catch_up, check_generation};
@@ -23,8 +23,8 @@ use crate::data_disk::claim_disk;
 use crate::fanout::fan_out;
 use crate::generation::{self, Generation};
 use crate::local::LocalNodes;
-use crate::recruit::Recruit;
 use crate::report::Survey;
+use crate::shares::load_shares;
 use crate::snapshot::{Place, Snapshot};
 use crate::state::{Nodes, Run, Stage};
 use crate::stdin::{self, OtherStdin};
@@ -126,9 +126,7 @@ fn restore(state: &StateFolder, run: &Run, nodes: &mut LocalNodes, snapshot: &Sn
     let (keys, shares) = (load_keys(&run.keys)?, start_nodes(run, nodes, snapshot)?);
     let mut held = View { id: snapshot.last_view, ..View::clone(&snapshot.held) };
     let (mut recruits, mut useless) = (Vec::new(), Vec::new());
-    for (writer, outcome) in
-        fan_out(shares, |(writer, address)| (writer, load(run, &keys, address, snapshot)))
-    {
+    for (writer, outcome) in load_shares(run, &keys, snapshot, shares) {
         match outcome {
             Ok(recruit) => {
                 held.replace(writer, recruit.member);
@@ -177,10 +175,4 @@ fn start_nodes(
         shares.extend(writers.into_iter().zip(nodes.start_in(&folders, settings)?));
     }
     Ok(shares)
-}
-
-fn load(run: &Run, keys: &Keys, address: SocketAddr, snapshot: &Snapshot) -> Result<Recruit, Error> {
-    let mut recruit = Recruit::meet(address, keys, run)?;
-    recruit.order(&Request::LoadShare { run: run.id, view: snapshot.held.id })?;
-    Ok(recruit)
 }
