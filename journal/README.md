@@ -144,6 +144,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [disk-replication](disk-replication.md) | Replicas, failing disks, and recovery. |
 | [replica-checksums](replica-checksums.md) | Noticing damage, and telling a current replica from a backup. |
 | [hung-disks](hung-disks.md) | Telling a hung disk from a slow one, and what became of its replica. |
+| [lagging-copies](lagging-copies.md) | Giving up a copy whose disk has stopped beside two that work. |
 | [full-disks](full-disks.md) | Why a job is halted, and not given an I/O error. |
 | [no-room-means-wait](no-room-means-wait.md) | Why a write waits for room, and who gets a folder's room. |
 | [newest-copy](newest-copy.md) | What proves that a copy of the disks is the newest. |
