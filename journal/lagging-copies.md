@@ -14,4 +14,5 @@
 Heartbeats already say whether a disk is in doubt, as it is after a second with no step. The leader passes the word on only if two other good copies have been out of doubt for 1.5 s,
 because disks that stop together do not go on at the same moment. The ledger counts the good copies again, so two such words cannot leave one. From there the copy is given up as a failed one is.
 
-A disk lags only while a request of the guest's may wait for it. The 3 s leave two for the view that moves the devices. Where two copies are all there is, the 11 s still hold.
+A disk lags only while a request of the guest's may wait for it. At first that included a copy that is being filled, and `writes-wait-behind-a-fill` then never got its slow replica sealed. So only a sealed copy lags.
+The 3 s leave two for the view that moves the devices. Where two copies are all there is, the 11 s still hold.

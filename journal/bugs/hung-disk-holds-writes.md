@@ -15,4 +15,4 @@ What a write needs is unchanged. Writes went on after 3.1 s, and after 3.2 s whe
 
 **Cost.** A sound disk that alone takes 3 s over one step loses its replica, which costs a view and a fill. The log has a new word, so the protocol has changed.
 
-**Limit.** The devices still move [only once memory is whole](disk-hangs-in-a-long-repair.md).
+**Limit.** The devices still move [only once memory is whole](disk-hangs-in-a-long-repair.md). A copy that hangs in the middle of its fill has the 11 s, and writes wait for it once it is 8 MiB behind.

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use spanvm_board::{DiskError, DiskRequest};
-use spanvm_units::{DiskNews, NodeId, Ruling, View, ViewId};
+use spanvm_units::{DiskNews, NodeId, Replica, Ruling, View, ViewId};
 
 use crate::pulse::Pulse;
 use crate::{
@@ -165,13 +165,16 @@ impl Disks {
 
     /// How the disks are. It never waits for them.
     pub fn health(&self) -> Health {
-        let stall = Some(self.pulse.silence()).filter(|&silence| self.is_replica() && silence > STALLED);
+        let stall =
+            Some(self.pulse.silence()).filter(|&silence| self.replica().is_some() && silence > STALLED);
         stall.map_or_else(|| self.status.lock().health.clone(), Health::Stalled)
     }
 
-    /// Whether the guest waits for this node's copy, and its disk has finished nothing for seconds.
+    /// Whether the guest waits for this node's copy, and its disk has finished nothing for seconds. It need not wait for a fill.
     pub fn is_lagging(&self) -> bool {
-        self.is_replica() && Arc::strong_count(&self.awaited) > 1 && self.pulse.silence() > LAGGING
+        self.replica().is_some_and(|it| it.seeded)
+            && Arc::strong_count(&self.awaited) > 1
+            && self.pulse.silence() > LAGGING
     }
 
     /// The last change that the guest was told of in this view, if this node has the devices.
@@ -260,8 +263,8 @@ impl Disks {
         answer.recv().expect("the thread outlives its handle")
     }
 
-    fn is_replica(&self) -> bool {
-        self.ruling.lock().replicas.iter().any(|replica| replica.node == self.me)
+    fn replica(&self) -> Option<Replica> {
+        self.ruling.lock().replicas.iter().copied().find(|replica| replica.node == self.me)
     }
 
     fn post(&self, event: Event) {
