@@ -102,9 +102,6 @@ impl Canvass {
             self.widen();
         }
         let (sighting, detour) = self.sightings.recv_timeout(wait.min(INTERVAL)).ok()?;
-        if sighting.answer.is_ok() {
-            route::learn(sighting.address, detour);
-        }
         if detour.is_some() {
             self.tried.iter_mut().for_each(|(it, is_heard)| *is_heard |= Some(*it) == detour);
             return sighting.answer.is_ok().then_some(sighting);
@@ -171,6 +168,10 @@ fn keep_asking(
         let answer = connection.and_then(|mut connection: Connection| {
             connection.describe().inspect(|_| kept = Some(connection))
         });
+        // On a slow path, a short canvass may be over by now.
+        if answer.is_ok() {
+            route::learn(address, detour);
+        }
         if sender.send((Sighting { address, answer }, detour)).is_err() {
             return;
         }
