@@ -9,3 +9,6 @@
 **Test.** `thinned_tick_ends_when_its_handler_returns_to_another_thread`, and for what is left, `expected_failure_thinned_tick_ends_when_its_handler_jumps_to_another_thread`.
 
 **Cost.** A vCPU's saved state has grown, which changes the protocol. A handler that leaves for another thread with no `sret`, or only after a second trap, is still taken for slow until a program runs. `SPANVM_WITHOUT=backoff` avoids that.
+
+**Weighed, and not built.** Ticks could be thinned only for the bundled kernel. But a user's own Linux would then get back the [lockups](lockups-at-full-size.md) that thinning mended, and that is the likelier guest.
+Nor can a tick end when interrupts are unmasked, since Linux unmasks them within its handler.

@@ -10,5 +10,6 @@
 **Tried.** A member says whether its folder had a share, and then counts. That does not help a node that is given a replica: its old copy of the disks is replaced, and its share goes with it (`remove_share_with_copy`). The script failed in five runs of five.
 
 **Weighed, and not built.** A member with no share could count once it has written its note. But it may be on a server that `resume` never asks. The hung node's share and the absent node's would then be enough to resume a stale snapshot, after the loss of one folder.
+Or `resume` could spend the snapshot while all its holders are there. A loss of power before the first output would then lose a guest that can now be resumed again, which is worse than this wait.
 
 **Tests.** `tests/defects/cluster/snapshot-waits-for-a-hung-disk` and `snapshot-waits-beside-an-empty-folder` are expected failures of 39 s. They hang the write of the note, and not the whole disk.
