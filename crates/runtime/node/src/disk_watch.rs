@@ -1,7 +1,7 @@
 //! What a node tells the log of the disks, and the disks of the log.
 //!
 //! A bad disk costs a replica, and never its node, whose memory is sound. The primary tells of replicas that are sealed or
-//! have failed. A node tells of its own disk when that hangs, and when it is fit for a replica again.
+//! have failed. A node tells of its own disk when that lags or hangs, and when it is fit for a replica again.
 //!
 //! That takes seconds, which a loss cannot spare. So while a member is late every node tests its disk, and the failover passes
 //! over those that are in doubt. A doubt costs neither a view nor a copy, so a disk that is only busy may raise one.
@@ -33,17 +33,17 @@ const RELAPSE: Duration = Duration::from_secs(30);
 
 /// Carries news both ways. It touches no file.
 pub(crate) fn relay(node: &Node) {
-    let (mut stalled_since, mut expected_loss) = (None, false);
+    let (mut stalled_since, mut lagging_since, mut expected_loss) = (None, None, false);
     loop {
         sleep(INTERVAL);
         let Some((_, guest)) = node.guest() else { continue };
         let (ruling, disks) = (guest.ruling(), guest.disks());
         let is_stalled = matches!(disks.health(), Health::Stalled(_));
-        stalled_since = stalled_since.or(Some(Instant::now())).filter(|_| is_stalled);
-        let is_hung =
-            stalled_since.is_some_and(|since| since.elapsed() > NOTICE) || disks.holds_up_failover();
-        if is_hung && !ruling.bad_disks.contains(&node.me.id) {
-            guest.report_disk(ruling.view, node.me.id, DiskNews::Failed);
+        let is_hung = has_lasted(&mut stalled_since, is_stalled) || disks.holds_up_failover();
+        let lags = has_lasted(&mut lagging_since, disks.is_lagging());
+        if (is_hung || lags) && !ruling.bad_disks.contains(&node.me.id) {
+            let news = if is_hung { DiskNews::Failed } else { DiskNews::Lagging };
+            guest.report_disk(ruling.view, node.me.id, news);
         }
         let expects_loss = guest.expects_loss();
         if expects_loss && !expected_loss {
@@ -57,16 +57,24 @@ pub(crate) fn relay(node: &Node) {
     }
 }
 
+/// Whether something that `holds` now has done so at every look for a [`NOTICE`].
+fn has_lasted(since: &mut Option<Instant>, holds: bool) -> bool {
+    *since = since.or(Some(Instant::now())).filter(|_| holds);
+    since.is_some_and(|since| since.elapsed() > NOTICE)
+}
+
 /// Tells the log when this node's bad disk works again. It may hang with that disk.
 pub(crate) fn watch_for_mending(node: &Node) {
     let is_bad = || node.guest().filter(|(_, guest)| guest.ruling().bad_disks.contains(&node.me.id));
     let is_needed = || node.guest().is_some_and(|(_, guest)| is_needed(&guest.ruling(), node.me.id));
     let expects_loss = || node.guest().is_some_and(|(_, guest)| guest.expects_loss());
-    let (mut rest, mut cut_for_need, mut cut_for_loss) = (FIRST_REST, None::<Instant>, None::<Instant>);
+    let (mut rest, mut cut_for_need, mut cut_for_loss) = (Duration::ZERO, None::<Instant>, None::<Instant>);
     loop {
+        let mended_at = Instant::now();
         while is_bad().is_none() {
             sleep(PROBE_INTERVAL);
         }
+        rest = next_rest(rest, mended_at.elapsed());
         let began = Instant::now();
         let may_cut = |last: Option<Instant>| last.is_none_or(|at| began - at > RELAPSE);
         while began.elapsed() < rest {
@@ -79,7 +87,6 @@ pub(crate) fn watch_for_mending(node: &Node) {
             }
             sleep(INTERVAL);
         }
-        rest = LONGEST_REST.min(2 * rest);
         while let Some((_, guest)) = is_bad() {
             if is_fit(node, &guest) {
                 let bad_in = || is_bad().map(|(_, guest)| guest.ruling().view);
@@ -89,6 +96,11 @@ pub(crate) fn watch_for_mending(node: &Node) {
             sleep(PROBE_INTERVAL);
         }
     }
+}
+
+/// A disk that has been good for as long as any rest has made up for its past.
+fn next_rest(last: Duration, good_for: Duration) -> Duration {
+    if good_for >= LONGEST_REST { FIRST_REST } else { (2 * last).clamp(FIRST_REST, LONGEST_REST) }
 }
 
 /// Repeats a report for a while, since the log may be between leaders. A disk that is bad in a later view may have failed anew.
@@ -129,6 +141,13 @@ mod tests {
     use std::cell::Cell;
 
     use super::*;
+
+    #[test]
+    fn rest_grows_with_each_relapse_and_comes_down_after_a_good_spell() {
+        let rests = std::iter::successors(Some(Duration::ZERO), |&last| Some(next_rest(last, RELAPSE)));
+        assert!(rests.skip(1).take(9).map(|it| it.as_secs()).eq([5, 10, 20, 40, 80, 160, 320, 600, 600]));
+        assert_eq!(next_rest(LONGEST_REST, LONGEST_REST), FIRST_REST);
+    }
 
     #[test]
     fn disk_that_fails_again_at_once_is_not_called_mended_again() {
