@@ -71,6 +71,11 @@ impl SpoolSums {
         }
     }
 
+    /// For blocks that are about to become a hole.
+    pub fn forget_before(&mut self, offset: u64) {
+        self.sums.drain(..self.sums.len().saturating_sub(blocks_of(offset..self.end).count()));
+    }
+
     fn sum_of(&self, block: u64) -> Option<u32> {
         let from_last = self.end.div_ceil(BLOCK_BYTES).checked_sub(block + 1)?;
         self.sums.iter().nth_back(from_last as usize).copied()

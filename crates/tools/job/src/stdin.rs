@@ -94,7 +94,8 @@ impl Spool {
     }
 
     pub(crate) fn forget_before(&self, offset: u64) {
-        let offset = offset - offset % BLOCK_BYTES;
+        let (mut sums, offset) = (self.sums.lock(), offset - offset % BLOCK_BYTES);
+        sums.forget_before(offset);
         // On a file system without holes the file just grows.
         let _ = fallocate(&self.file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, offset);
     }
@@ -102,4 +103,26 @@ impl Spool {
 
 fn sums_path(spool: &Path) -> PathBuf {
     spool.with_extension("sums")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn damage_outlives_later_syncs_and_holes_are_none() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || Spool::open(&folder.path().join("stdin")).unwrap();
+        let append = |offset| open().write(offset, &[1; 5000]).and_then(|()| open().sync()).unwrap();
+        append(0);
+        append(5000);
+        let spool = open();
+        spool.forget_before(4100);
+        spool.read(0, &mut [0; 10000]).unwrap();
+        spool.file.write_all_at(&[2], 9999).unwrap();
+        append(10000);
+        assert!(open().read(4100, &mut [0; 100]).is_ok() && open().read(9999, &mut [0]).is_err());
+        spool.file.set_len(14999).unwrap();
+        assert!(open().len().is_err());
+    }
 }
