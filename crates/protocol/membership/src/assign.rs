@@ -16,7 +16,7 @@ pub(crate) fn ring(nodes: &[NodeId]) -> BTreeMap<NodeId, NodeId> {
     nodes.iter().copied().zip(nodes.iter().copied().cycle().skip(1)).collect()
 }
 
-/// Shares slabs or vCPUs evenly. Each goes to the owner of its NUMA node if it can, else stays put if it can.
+/// Shares slabs or vCPUs evenly. Each goes to the owner of its NUMA node if it has one and can, else stays put if it can.
 ///
 /// Spreading what was spread changes nothing, so planning comes to an end.
 pub(crate) fn spread(current: &[NodeId], owners: &[NodeId], nodes: &[NodeId]) -> Vec<NodeId> {
@@ -28,7 +28,10 @@ pub(crate) fn spread(current: &[NodeId], owners: &[NodeId], nodes: &[NodeId]) ->
         *count += 1;
         Some(*node)
     };
-    let mut placed: Vec<Option<NodeId>> = deal(current.len() as u32, owners).iter().map(&mut claim).collect();
+    let mut placed: Vec<Option<NodeId>> = match owners {
+        [] => vec![None; current.len()],
+        _ => deal(current.len() as u32, owners).iter().map(&mut claim).collect(),
+    };
     for (place, node) in placed.iter_mut().zip(current) {
         *place = place.or_else(|| claim(node));
     }

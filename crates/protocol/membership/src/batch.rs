@@ -33,7 +33,30 @@ impl Batch {
         // A second parity that does not fit must not keep a node from being drained, or the guest from having one parity.
         let is_stuck = view.shape.tolerance.losses() > 1 && batch.is_partial && batch.added.is_empty();
         let is_served = staying.len() == view.members.len() && view.is_striped() && view.has_second_parity();
-        if is_stuck && !is_served { Self::with_at_most(1, view, staying, homes, next_stripe) } else { batch }
+        let batch = if is_stuck && !is_served {
+            Self::with_at_most(1, view, staying, homes, next_stripe)
+        } else {
+            batch
+        };
+        let is_last = batch.added.is_empty() && staying.len() == view.members.len();
+        is_last.then(|| Self::around_full_members(view, next_stripe)).flatten().unwrap_or(batch)
+    }
+
+    /// New stripes that give the full members no parity, if every slab then has more than some have now. No slab moves.
+    fn around_full_members(view: &View, next_stripe: StripeId) -> Option<Self> {
+        let wanted = margin_with(view, &view.stripes, &[]) + 1..=view.shape.tolerance.losses();
+        wanted.rev().find_map(|parities| {
+            let striper = Striper::new(view.shape, &view.members, &view.homes, &view.homes);
+            let (striper, mut next_stripe) =
+                (striper.with_at_most(parities).passing_over_full(view)?, next_stripe);
+            let stripes = patch(view, &striper, &view.homes, &mut next_stripe);
+            let batch = Self {
+                least_margin: margin_of(view),
+                ..Self::of(view, view.homes.clone(), stripes, next_stripe)
+            };
+            let gains = margin_with(view, &batch.stripes, &[]) >= parities.max(batch.least_margin);
+            (gains && has_room_for(view, &batch.added)).then_some(batch)
+        })
     }
 
     fn with_at_most(

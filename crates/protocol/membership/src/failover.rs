@@ -41,11 +41,13 @@ impl Planner {
         // So does a hub that held parity, and has just inherited one.
         let hub = hub.filter(|hub| !view.homes.contains(hub));
         let storage_nodes = hub::storage_nodes_after_loss(view.shape, members, hub);
-        let mut cover = |parities| {
-            let striper = Striper::new(view.shape, &storage_nodes, &view.homes, &view.homes);
-            striper.with_at_most(parities).cover(uncovered.clone(), &view.stripes, &mut self.next_stripe)
-        };
-        let choices = Vec::from_iter((1..=view.shape.tolerance.losses()).rev().map(&mut cover));
+        let stripers = (1..=view.shape.tolerance.losses()).rev().map(|parities| {
+            Striper::new(view.shape, &storage_nodes, &view.homes, &view.homes).with_at_most(parities)
+        });
+        let stripers = stripers.clone().chain(stripers.filter_map(|it| it.passing_over_full(view)));
+        let choices = Vec::from_iter(
+            stripers.map(|it| it.cover(uncovered.clone(), &view.stripes, &mut self.next_stripe)),
+        );
         let fitting = |view: &View| choices.iter().find(|fresh| has_room_for(view, fresh));
         if let Some(fresh) = fitting(view).or_else(|| drop_useless_parity(view).then(|| fitting(view))?) {
             view.stripes.extend_from_slice(fresh);

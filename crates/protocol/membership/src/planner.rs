@@ -23,6 +23,8 @@ use crate::stripes::Striper;
 pub(crate) struct Planner {
     /// For each of the guest's NUMA nodes, the member that owns it or last did.
     pub owners: Vec<NodeId>,
+    /// A snapshot does not keep them. If they are not its members in order, slabs and vCPUs move only to even the load.
+    are_owners_known: bool,
     pub next_stripe: StripeId,
     /// The member that is being drained.
     pub leaving: Option<NodeId>,
@@ -51,15 +53,22 @@ pub(crate) struct Move {
 impl Planner {
     pub fn new(first: &View) -> Self {
         let next_stripe = first.stripes.iter().map(|stripe| stripe.id.next()).max().unwrap_or_default();
-        Self {
-            owners: ids(&first.members),
+        let (mut owners, hub) = (ids(&first.members), hub::hub_of(first).filter(|_| first.is_held()));
+        owners.sort_by_key(|&node| Some(node) != hub);
+        let mut planner = Self {
+            owners,
+            are_owners_known: true,
             next_stripe,
             leaving: None,
             moving: None,
             is_cramped: false,
             spill_pages: BTreeMap::new(),
             bad_disks: passed_over(first),
+        };
+        if first.is_held() {
+            planner.are_owners_known = planner.targets(first, &first.members).0 == first.homes;
         }
+        planner
     }
 
     /// Turns a copy of a whole view into the next planned one, unless nothing is left to do.
@@ -160,7 +169,8 @@ impl Planner {
             *owner = node;
         }
         let storage_nodes = ids(&hub::storage_nodes(view.shape, members, self.owners.iter().copied()));
-        (spread(&view.homes, &self.owners, &storage_nodes), spread(&view.hosts, &self.owners, staying))
+        let owners = if self.are_owners_known { &self.owners[..] } else { &[] };
+        (spread(&view.homes, owners, &storage_nodes), spread(&view.hosts, owners, staying))
     }
 }
 

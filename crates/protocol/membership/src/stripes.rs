@@ -2,14 +2,14 @@
 //!
 //! No node has two parts of one stripe, whether slabs or the parity. While slabs move, that holds for the
 //! homes that they have and the homes that they are going to alike, so a stripe protects them throughout.
-//! Stripes are as wide as they may be, unless narrower ones leave every node half of its budget.
+//! Stripes are as wide as they may be, unless narrower ones leave every node half of its budget, or some node is too full for parity.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use spanvm_units::{
     Code, Load, MAX_STRIPE_WIDTH, MIN_MEMBERS_FOR_TWO_LOSSES, MIN_PROTECTED_MEMBERS, Member, NodeId, Room,
-    Shape, SlabId, Stripe, StripeId,
+    Shape, SlabId, Stripe, StripeId, View,
 };
 
 use crate::hub;
@@ -23,6 +23,8 @@ pub(crate) struct Striper<'a> {
     /// Where the slabs are going: the same as `homes` if nowhere.
     targets: &'a [NodeId],
     most_parities: usize,
+    /// The members that get no new parity, although their slabs are covered.
+    full: BTreeSet<NodeId>,
 }
 
 /// A member, while stripes are being made.
@@ -44,7 +46,22 @@ impl<'a> Striper<'a> {
             homes,
             targets,
             most_parities: shape.tolerance.losses(),
+            full: BTreeSet::new(),
         }
+    }
+
+    /// Passes over the members that have no room for a share of new parity beside what a view gives them, if there are any and three are left.
+    pub fn passing_over_full(self, view: &View) -> Option<Self> {
+        let (members, loads) = (self.members.len(), view.loads());
+        let most_full = members.checked_sub(MIN_PROTECTED_MEMBERS)?;
+        let share_pages = self.even_share_pages(members, self.widest(self.most_parities));
+        let is_full = |member: &&Member| {
+            let mut load = loads.get(&member.id).copied().unwrap_or_default();
+            load.add_parity(self.shape, Code::Xor, share_pages);
+            !Room::fits(self.shape, member, load)
+        };
+        let full = BTreeSet::from_iter(self.members.iter().filter(is_full).map(|member| member.id));
+        (1..=most_full).contains(&full.len()).then_some(Self { full, ..self })
     }
 
     pub fn with_at_most(self, parities: usize) -> Self {
@@ -125,12 +142,14 @@ impl<'a> Striper<'a> {
             return BTreeSet::new();
         }
         let (mut columns, width) = (self.columns([], &[]), self.widest(2));
+        columns.retain(|column| !self.full.contains(&column.member.id));
+        let first_share_pages = self.even_share_pages(columns.len(), width);
         let in_frames = if shape.tolerance.logs_parity() { 1 } else { 2 };
         let has_frames = self.holds_for_even_shares(&columns, width, in_frames, has_room);
         // A moving slab has two homes, so it takes three holders to have one left for every slab.
         while has_frames && columns.len() >= MIN_PROTECTED_MEMBERS {
             let (holders, mut share) = (columns.len(), Load::default());
-            share.add_parity(shape, Code::Xor, self.even_share_pages(members, width));
+            share.add_parity(shape, Code::Xor, first_share_pages);
             share.add_parity(shape, Code::Weighted, self.even_share_pages(holders, width));
             columns.retain(|it| has_room(&it.member, Load { home_pages: it.load.home_pages, ..share }));
             if columns.len() == holders {
@@ -147,7 +166,7 @@ impl<'a> Striper<'a> {
     }
 
     fn widest(&self, parities: usize) -> usize {
-        MAX_STRIPE_WIDTH.min(self.members.len() - parities)
+        MAX_STRIPE_WIDTH.min(self.members.len() - self.full.len() - parities)
     }
 
     /// The narrowest width whose even share of the parity leaves ample room on every member.
@@ -191,7 +210,9 @@ impl<'a> Striper<'a> {
             // Among three members, a slab that is moving leaves only one free.
             let holders = if slabs.is_empty() || seconds.is_empty() { 1 } else { 2 };
             let leaves_second = holders == 1 || seconds.iter().any(|it| is_free(it) && !homes.contains(it));
-            let mut free = self.members.iter().filter(|m| is_free(&m.id) && !homes.contains(&m.id));
+            let may_hold = |node: &NodeId| slabs.is_empty() || !self.full.contains(node);
+            let mut free =
+                self.members.iter().filter(|m| is_free(&m.id) && !homes.contains(&m.id) && may_hold(&m.id));
             if homes.iter().all(is_free) && free.nth(holders - 1).is_some() && leaves_second {
                 columns[at].uncovered.pop_front();
                 slabs.push(slab);
@@ -230,6 +251,7 @@ impl<'a> Striper<'a> {
                 let slabs = held_pages.div_ceil(self.shape.slab_pages.into());
                 let shared: u32 = partners.iter().map(|&partner| column.shared[partner]).sum();
                 (
+                    self.full.contains(&column.member.id),
                     !is_suited(column.member.id),
                     overflows,
                     lacks_pages,

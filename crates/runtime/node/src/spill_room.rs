@@ -43,7 +43,7 @@ pub(crate) struct Claim {
     pages: u64,
     /// What it asks of the file of logs.
     log_pages: u64,
-    /// The logs that are becoming slabs, and keep their room meanwhile.
+    /// The logs that are becoming slabs, and keep their room meanwhile unless those slabs need it.
     inherited_log_pages: u64,
     /// The members that have their folders on this file system.
     sharers: Vec<NodeId>,
@@ -187,7 +187,12 @@ impl SpillRoom {
                     // In case the disk hangs.
                     pool.set_file_room(0, 0);
                 }
-                while lacking_bytes(wanted) > self.free_bytes(owed_bytes()) && claim.give_back(&pool, file) {}
+                while lacking_bytes(wanted) > self.free_bytes(owed_bytes()) {
+                    claim.inherited_log_pages = 0;
+                    if !claim.give_back(&pool, file) {
+                        break;
+                    }
+                }
                 outcome = self.take(wanted, owed_bytes());
             }
             if let Some(error) = outcome.as_ref().err().filter(|_| was_met) {

@@ -150,7 +150,10 @@ impl Space {
         if self.is_surplus(number) { _ = self.surplus.insert(number) } else { self.free.push(number) }
     }
 
+    /// It is never less than the blocks in use.
     fn set_goal(&mut self, goal: Option<u32>) {
+        let used = self.blocks - (self.free.len() + self.surplus.len()) as u32;
+        let goal = goal.map(|goal| goal.max(used));
         if std::mem::replace(&mut self.goal, goal) != goal {
             let (free, surplus) = (std::mem::take(&mut self.free), std::mem::take(&mut self.surplus));
             surplus.into_iter().rev().chain(free).for_each(|number| self.give_back(number));
