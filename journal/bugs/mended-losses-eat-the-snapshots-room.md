@@ -11,6 +11,6 @@ And `plan` counted only the first loss. Repairs leave narrower stripes, so later
 and counts the fullest layout at rest. It now asks for 496 MiB here, where it asked for 468.
 `SpillFile::grow` also set a length that the file had already, which frees a reservation on ext4. It now only lengthens.
 
-**Test.** `tests/defects/protection/mended-losses-eat-the-snapshots-room`, and the memory crate's tests of shrinking files.
+**Test.** `tests/defects/protection/mended-losses-eat-the-snapshots-room`, `full-guest-is-saved-after-losses` beside it, and the memory crate's tests of shrinking files.
 
 **Cost.** Blocks beyond a log file's new end are copied once. `plan` asks for up to a quarter more room, and takes half as long again.

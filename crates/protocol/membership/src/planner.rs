@@ -99,14 +99,23 @@ impl Planner {
         Some(view)
     }
 
-    /// Checks that the others could hold the guest without `node`.
+    /// Checks that the others could hold the guest without `node`. It is enough that some could, since the smallest only add room.
     pub fn check_room_without(&self, view: &View, node: NodeId) -> Result<(), DoesNotFit> {
-        let mut trial = Self { leaving: Some(node), moving: None, ..self.clone() };
-        let staying = trial.staying(view);
-        let (homes, _) = trial.targets(view, &staying);
-        let striper = Striper::new(view.shape, &staying, &homes, &homes).with_at_most(1);
-        let stripes = striper.cover(all_slabs(view), &[], &mut trial.next_stripe);
-        check_fit(view.shape, &staying, &homes, &stripes)
+        let staying = Vec::from_iter(view.members.iter().copied().filter(|member| member.id != node));
+        let budgets = BTreeSet::from_iter(staying.iter().map(|member| member.budget_pages));
+        let fits_above = |budget: &u32| {
+            let larger = Vec::from_iter(staying.iter().copied().filter(|it| it.budget_pages > *budget));
+            larger.len() >= MIN_PROTECTED_MEMBERS && self.check_room_on(view, &larger).is_ok()
+        };
+        self.check_room_on(view, &staying)
+            .or_else(|why| budgets.iter().any(fits_above).then_some(()).ok_or(why))
+    }
+
+    fn check_room_on(&self, view: &View, members: &[Member]) -> Result<(), DoesNotFit> {
+        let (homes, _) = self.clone().targets(view, members);
+        let striper = Striper::new(view.shape, members, &homes, &homes).with_at_most(1);
+        let stripes = striper.cover(all_slabs(view), &[], &mut StripeId(0));
+        check_fit(view.shape, members, &homes, &stripes)
     }
 
     /// Whether every view on the way to one without `node` would fit.

@@ -13,7 +13,9 @@ use spanvm_control::{GuestStatus, LEASE, Plan, Reply, Request};
 use spanvm_disk::{Catalog, DiskSpec, Extent, Import};
 use spanvm_engine::BootSpec;
 use spanvm_transport::ClientStream;
-use spanvm_units::{Load, MAX_STRIPE_WIDTH, PAGE_BYTES, PageNumber, REPLICAS, Room, View};
+use spanvm_units::{
+    LOG_PAGES_PER_PARITY_PAGE, Load, MAX_STRIPE_WIDTH, PAGE_BYTES, PageNumber, REPLICAS, Room, View,
+};
 
 use crate::guest::Origin;
 use crate::node::Node;
@@ -109,6 +111,9 @@ pub(crate) fn next_request(client: &mut ClientStream) -> Result<Request, WireErr
 pub(crate) fn check_this_server(node: &Node, view: &View, replica_bytes: u64) -> Result<(), LoadError> {
     let is_replica = view.replicas.iter().any(|replica| replica.node == node.me.id);
     let room = view.room(node.me.id).ok_or(LoadError::Plan)?;
+    // A share fills its logs as it is read. A local guest may be larger than its machine, and then has next to none.
+    let fills_logs = view.resume.is_some() && node.options.own_server_bytes().is_some();
+    let log_pages = if fills_logs { room.log_pages / LOG_PAGES_PER_PARITY_PAGE } else { 0 };
     let needs = Needs {
         shape: view.shape,
         boots_linux: false,
@@ -116,7 +121,7 @@ pub(crate) fn check_this_server(node: &Node, view: &View, replica_bytes: u64) ->
         nodes_here: 1,
         has_client: false,
         budget_pages: node.me.budget_pages,
-        file_pages: room.most_file_pages(),
+        file_pages: room.most_file_pages() + log_pages,
         replica_bytes: if is_replica { replica_bytes } else { 0 },
     };
     let limits = Limits::of_this_process(&node.folder.0);

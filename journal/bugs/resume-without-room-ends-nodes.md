@@ -1,0 +1,14 @@
+# `resume` ends nodes whose folders lack room for a second parity
+
+**Who found it.** A separate review of plans, room and parities.
+
+**How it showed.** Two folders had room for their spill files, but not for the logs beside them. Both nodes exited with 1 while they read their shares,
+and `resume` said only that their connections were closed. With less room yet it refuses, and says why.
+
+**Cause.** From reading: `check_this_server` counts the spill file and not the logs, and nothing is reserved before the share is loaded.
+
+**Fix.** A node with a server of its own counts its second parity too before it reads its share, and says what is missing. Local nodes still count only the spill file.
+
+**Test.** `tests/defects/protection/resume-without-room-ends-nodes`.
+
+**Cost.** Such a node needs that room even for a guest that has touched little of its memory.
