@@ -23,6 +23,8 @@ use crate::stripes::Striper;
 pub(crate) struct Planner {
     /// For each of the guest's NUMA nodes, the member that owns it or last did.
     pub owners: Vec<NodeId>,
+    /// A snapshot does not keep them. If they are not its members in order, slabs and vCPUs move only to even the load.
+    are_owners_known: bool,
     pub next_stripe: StripeId,
     /// The member that is being drained.
     pub leaving: Option<NodeId>,
@@ -51,15 +53,22 @@ pub(crate) struct Move {
 impl Planner {
     pub fn new(first: &View) -> Self {
         let next_stripe = first.stripes.iter().map(|stripe| stripe.id.next()).max().unwrap_or_default();
-        Self {
-            owners: ids(&first.members),
+        let (mut owners, hub) = (ids(&first.members), hub::hub_of(first).filter(|_| first.is_held()));
+        owners.sort_by_key(|&node| Some(node) != hub);
+        let mut planner = Self {
+            owners,
+            are_owners_known: true,
             next_stripe,
             leaving: None,
             moving: None,
             is_cramped: false,
             spill_pages: BTreeMap::new(),
             bad_disks: passed_over(first),
+        };
+        if first.is_held() {
+            planner.are_owners_known = planner.targets(first, &first.members).0 == first.homes;
         }
+        planner
     }
 
     /// Turns a copy of a whole view into the next planned one, unless nothing is left to do.
@@ -90,14 +99,23 @@ impl Planner {
         Some(view)
     }
 
-    /// Checks that the others could hold the guest without `node`.
+    /// Checks that the others could hold the guest without `node`. It is enough that some could, since the smallest only add room.
     pub fn check_room_without(&self, view: &View, node: NodeId) -> Result<(), DoesNotFit> {
-        let mut trial = Self { leaving: Some(node), moving: None, ..self.clone() };
-        let staying = trial.staying(view);
-        let (homes, _) = trial.targets(view, &staying);
-        let striper = Striper::new(view.shape, &staying, &homes, &homes).with_at_most(1);
-        let stripes = striper.cover(all_slabs(view), &[], &mut trial.next_stripe);
-        check_fit(view.shape, &staying, &homes, &stripes)
+        let staying = Vec::from_iter(view.members.iter().copied().filter(|member| member.id != node));
+        let budgets = BTreeSet::from_iter(staying.iter().map(|member| member.budget_pages));
+        let fits_above = |budget: &u32| {
+            let larger = Vec::from_iter(staying.iter().copied().filter(|it| it.budget_pages > *budget));
+            larger.len() >= MIN_PROTECTED_MEMBERS && self.check_room_on(view, &larger).is_ok()
+        };
+        self.check_room_on(view, &staying)
+            .or_else(|why| budgets.iter().any(fits_above).then_some(()).ok_or(why))
+    }
+
+    fn check_room_on(&self, view: &View, members: &[Member]) -> Result<(), DoesNotFit> {
+        let (homes, _) = self.clone().targets(view, members);
+        let striper = Striper::new(view.shape, members, &homes, &homes).with_at_most(1);
+        let stripes = striper.cover(all_slabs(view), &[], &mut StripeId(0));
+        check_fit(view.shape, members, &homes, &stripes)
     }
 
     /// Whether every view on the way to one without `node` would fit.
@@ -160,7 +178,8 @@ impl Planner {
             *owner = node;
         }
         let storage_nodes = ids(&hub::storage_nodes(view.shape, members, self.owners.iter().copied()));
-        (spread(&view.homes, &self.owners, &storage_nodes), spread(&view.hosts, &self.owners, staying))
+        let owners = if self.are_owners_known { &self.owners[..] } else { &[] };
+        (spread(&view.homes, owners, &storage_nodes), spread(&view.hosts, owners, staying))
     }
 }
 
