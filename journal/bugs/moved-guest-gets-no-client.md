@@ -1,0 +1,11 @@
+# A guest that has moved to other servers gets no client
+
+**Found by** a separate review of backups, moves and Slurm.
+
+**How it shows.** All of a guest's servers are replaced while it has no client. `resume --config` with the new addresses waits for ever, calls the guest frozen, and advises `stop --force`. So does `attach`, and `stop` exits with 125. If only the key has moved, `resume --config` still asks for its old path.
+
+**Cause.** `resume` finds the guest at the new addresses, but saves them only if the stage was `Suspended`. `attach` then reads the old ones from `run.json`. No other command takes addresses beside `--state`, so `stop`, `cp` and `recover-disk` also miss the moved folders of a suspended guest, and advise giving its disk up.
+
+**Still open.** `resume` should save the addresses and the key's path once it has found the guest there. Until then, run `suspend --config` with no `--state`, and then `resume --config`.
+
+**Test.** `tests/defects/stored/moved-guest-gets-no-client`, which is expected to fail.
