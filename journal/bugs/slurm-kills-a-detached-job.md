@@ -1,0 +1,11 @@
+# The Slurm script kills a detached job, and exits with 0
+
+**Found by** a separate review of backups, moves and Slurm.
+
+**How it shows.** With `--detach` among the script's arguments, Slurm reports the job as completed a moment after COMMAND has started. The guest has been killed, and `spanvm-JOB/out` has half-written results.
+
+**Cause.** The script takes the first client's exit for the end of the run, and passes on its status.
+
+**Still open.** The script should refuse the flag, or attach. It should never exit with 0 unless the run has ended.
+
+**Test.** `tests/defects/stored/slurm-kills-a-detached-job`, which is expected to fail.
