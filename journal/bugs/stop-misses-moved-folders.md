@@ -1,0 +1,11 @@
+# Only `resume` finds folders that have moved
+
+**Found by** a separate review of backups, moves and Slurm.
+
+**How it shows.** The folders of a suspended guest move to servers with new addresses. `stop`, `cp` and `recover-disk` are given the new `--config` beside `--state`. They exit with 125, say that no node has the disk, and offer `rm --force`, while all replicas answer. Nothing is lost unless that offer is taken.
+
+**Cause.** With `--state`, `target` in the command line drops the addresses and the key, and `recover-disk` never reads them.
+
+**Still open.** They should use what is named, as `resume` does. Until then, resume the guest first, or use `--from`.
+
+**Test.** `tests/defects/stored/stop-misses-moved-folders`, which is expected to fail.
