@@ -1,0 +1,11 @@
+# A pinned guest cannot be resumed on fewer cores
+
+**Found by** a separate review of backups, moves and Slurm.
+
+**How it shows.** A local run with `--pin-cores` is suspended, and moves to a smaller machine. `resume` exits with 125 and says "pin fewer", but has no such flag. Nothing is lost.
+
+**Cause.** `LocalNodes::start_in` applies the run's first settings.
+
+**Still open.** `resume` could leave the nodes unpinned, as `add-node` does.
+
+**Test.** `tests/defects/stored/pinned-snapshot-needs-its-cores`, which is expected to fail.
