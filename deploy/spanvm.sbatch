@@ -55,6 +55,8 @@ for argument; do
 done
 
 is_at_stage() { grep -qs "\"stage\": \"$1\"" "$folder/state/run.json"; }
+record_version() { stat -c '%i %z' "$folder/state/run.json" 2>/dev/null || :; }
+first_version=$(record_version)
 
 # fact SERVER NAME: prints one of the things that Slurm knows of a server.
 fact() { scontrol show node "$1" | grep -oP "\b$2=\K\S+"; }
@@ -135,9 +137,10 @@ requeue() {
     if [ -n "${SPANVM_SHARED_SCRATCH:-}" ]; then
         scontrol requeue "$SLURM_JOB_ID"
     else
-        scontrol requeuehold "$SLURM_JOB_ID" &&
-            scontrol update JobId="$SLURM_JOB_ID" ReqNodeList="$SLURM_JOB_NODELIST" &&
-            scontrol release "$SLURM_JOB_ID"
+        scontrol requeuehold "$SLURM_JOB_ID" || return
+        # Slurm refuses this for a job that has lost a server. On the wrong servers that job exits, and names the right ones.
+        scontrol update JobId="$SLURM_JOB_ID" ReqNodeList="$SLURM_JOB_NODELIST" || say "the job is not tied to $SLURM_JOB_NODELIST"
+        scontrol release "$SLURM_JOB_ID"
     fi
 }
 
@@ -204,10 +207,12 @@ if is_at_stage Started; then
 fi
 if is_at_stage Suspended; then
     stop_nodes
+    # The run's record is new only if the guest has run in this job.
+    [ "$(record_version)" = "$first_version" ] || echo "$SLURM_JOB_NODELIST" >"$folder/servers"
     if [ -n "$is_out_of_time" ] && requeue; then
         say "the guest is suspended, and the job is back in the queue"
     else
-        say "the snapshot stays in $scratch-* on $SLURM_JOB_NODELIST: a job there with SPANVM_RESUME=$folder goes on from it"
+        say "the snapshot stays in $scratch-* on $(cat "$folder/servers" 2>/dev/null || echo "its last job's servers"): a job there with SPANVM_RESUME=$folder goes on from it"
     fi
     exit "$status"
 fi

@@ -86,7 +86,7 @@ pub fn run(subject: &Subject, scenario: &Scenario, seed: u64, folder: &Path) -> 
         .transpose()?;
     let results = (scenario.workload == Workload::Job).then(|| read_results(folder)).transpose()?;
     let audits = audit::read_all(folder)?;
-    let verdict = judge::judge(&Evidence {
+    let mut verdict = judge::judge(&Evidence {
         cpus: scenario.shape.cpus,
         entries: &entries,
         disk: disk.as_deref(),
@@ -95,6 +95,7 @@ pub fn run(subject: &Subject, scenario: &Scenario, seed: u64, folder: &Path) -> 
         audits: &audits,
         paths: scenario.paths,
     });
+    verdict.violations.extend(alarms(folder)?);
     if verdict.violations.is_empty() {
         fs::remove_dir_all(folder)?;
     } else {
@@ -189,4 +190,24 @@ fn watch_for_starvation(recorder: &Recorder) -> mpsc::Sender<()> {
         }
     });
     watching
+}
+
+/// Each line of a node's log that tells of a refused message or a panic.
+fn alarms(run: &Path) -> std::io::Result<Vec<judge::Violation>> {
+    let logs = fs::read_dir(run)?.flatten().map(|it| it.path().join("node.log")).filter(|it| it.is_file());
+    let logs = logs.map(fs::read).collect::<std::io::Result<Vec<_>>>()?.concat();
+    let is_alarm = |line: &&str| line.contains("refused from node") || line.contains("panicked");
+    let violation = |line: &str| judge::Violation { check: judge::Check::Liveness, detail: line.into() };
+    Ok(String::from_utf8_lossy(&logs).lines().filter(is_alarm).map(violation).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn refusal_in_a_log_is_a_violation() {
+        let run = tempfile::tempdir().unwrap();
+        std::fs::create_dir(run.path().join("node0")).unwrap();
+        std::fs::write(run.path().join("node0/node.log"), "fine\nrefused from node 2: a grant\n").unwrap();
+        assert_eq!(super::alarms(run.path()).unwrap().len(), 1);
+    }
 }

@@ -36,20 +36,21 @@ impl LocalNodes {
 
     /// Starts a guest's first nodes, and returns their addresses.
     pub fn start(&mut self, count: usize, settings: LocalSettings) -> Result<Vec<SocketAddr>, Error> {
+        let (needed, available) = (count * settings.pin_cores.unwrap_or(0), usable_cores(None).len());
+        if needed > available {
+            return Err(Error::TooFewCores { needed, available });
+        }
         self.start_in(&Vec::from_iter((0..count).map(|index| self.state.node(index))), settings)
     }
 
-    /// The same, in these folders.
+    /// The same, in these folders. They are pinned if there are cores enough.
     pub fn start_in(
         &mut self,
         folders: &[NodeFolder],
         settings: LocalSettings,
     ) -> Result<Vec<SocketAddr>, Error> {
         let (count, cores) = (folders.len(), usable_cores(None));
-        let each = settings.pin_cores.unwrap_or(0);
-        if count * each > cores.len() {
-            return Err(Error::TooFewCores { needed: count * each, available: cores.len() });
-        }
+        let each = settings.pin_cores.filter(|each| count * each <= cores.len()).unwrap_or(0);
         let listeners = (0..count).map(|_| listen()).collect::<Result<Vec<_>, _>>()?;
         let addresses: Vec<_> = listeners.iter().map(|&(_, address)| address).collect();
         for (index, listener) in listeners.into_iter().enumerate() {

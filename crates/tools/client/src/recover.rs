@@ -7,14 +7,14 @@ use spanvm_disk::Export;
 use spanvm_job::resolve;
 
 use crate::backup::catch_up;
-use crate::data_disk::{claim_disk, write_back};
+use crate::data_disk::{Digest, claim_disk, write_back};
 use crate::dismissal::Dismissal;
 use crate::ending::Grounds;
 use crate::local::LocalNodes;
 use crate::machine::DATA_SERIAL;
 use crate::replicas::export;
 use crate::snapshot::Snapshot;
-use crate::state::Stage;
+use crate::state::{Run, Stage};
 use crate::{Error, Leniency, OWN_ERROR, StateFolder, Subject, ending, load_keys, status};
 
 /// Writes a run's disk to `target`, or else back to its `--disk` file, and returns which.
@@ -44,7 +44,12 @@ pub fn recover_disk(
         (Some(target), _)
             if !leniency.takes_stale && resolve(target).map_err(Error::file("use", target))? == disk =>
         {
+            let lock = (!state.has_client()).then(|| state.lock()).transpose()?;
             write_back(state, &run, &disk, leniency.unchecked)?;
+            // A guest that goes on must not take this for somebody else's write.
+            if lock.is_some() && !run.has_ended() {
+                state.save_run(&Run { disk_digest: Some(Digest::of(&disk)?), ..state.run()? })?;
+            }
         }
         (Some(target), _) => {
             let _claim = claim_disk(target)?;
