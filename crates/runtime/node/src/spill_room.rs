@@ -202,12 +202,15 @@ impl SpillRoom {
                 );
             }
             was_met = outcome.is_ok();
-            // The free space does not show a quota, so a refusal has the last word.
             let pages = match outcome {
                 Ok(()) => self.pages(held_bytes(), owed_bytes(), sharers),
                 Err(error) if is_out_of_room(&error) => {
                     lacked_bytes = lacking_bytes(wanted);
-                    rounded_pages(held_bytes())
+                    match lacked_bytes > self.free_bytes(owed_bytes()) {
+                        true => self.pages(held_bytes(), owed_bytes(), sharers),
+                        // The free space does not show a quota, so the refusal has the last word.
+                        false => rounded_pages(held_bytes()),
+                    }
                 }
                 Err(_) => 0,
             };
