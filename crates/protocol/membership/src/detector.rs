@@ -38,6 +38,8 @@ const HEALING_GRACE: Duration = Duration::from_millis(3400);
 const FAR_PATIENCE: Duration = Duration::from_millis(250);
 /// The oldest members are relays: the voters, and one to stand in for a voter that is drained.
 const RELAYS: usize = MAX_VOTERS + 1;
+/// For how long a disk must have been out of doubt to be steady. Disks that have stopped together do not all go on at once.
+const STEADY: Duration = Duration::from_millis(1500);
 const MAX_NAMED: usize = 16;
 /// All of a node's close links must fall silent within `SILENCE` of each other. Otherwise its complaint of the first
 /// gets out over the last, and the others take it for wider trouble.
@@ -56,9 +58,10 @@ struct Link {
     /// By this node's clock.
     next_beat_at: Duration,
     next_probe_at: Duration,
+    /// The last of this node's heartbeats that the peer had heard when it gave its report.
+    echoed: Option<Duration>,
     /// By the peer's clock.
     echo: Option<Duration>,
-    has_answered: bool,
     doubts_disk: bool,
     report: Report,
 }
@@ -85,6 +88,8 @@ pub(crate) struct Detector {
     pub roll: RollCall,
     /// Whether this node's disk is in doubt.
     pub doubts_disk: bool,
+    /// When each disk that has lately been in doubt will be steady.
+    steady_at: BTreeMap<NodeId, Duration>,
     /// The member that is overdue, and since when.
     overdue: Option<(NodeId, Duration)>,
 }
@@ -130,6 +135,7 @@ impl Detector {
             wider_trouble_at: None,
             roll: RollCall::default(),
             doubts_disk: false,
+            steady_at: BTreeMap::new(),
             overdue: None,
         }
     }
@@ -204,7 +210,8 @@ impl Detector {
             link.next_beat_at = self.now;
         }
         (link.echo, link.report, link.doubts_disk) = (Some(beat.sent_at), beat.report, beat.doubts_disk);
-        link.has_answered |= beat.echo.is_some();
+        self.steady_at.extend(beat.doubts_disk.then_some((from, self.awake + STEADY)));
+        link.echoed = link.echoed.max(beat.echo);
         self.renewed_at = self.renewed_at.max(beat.echo.unwrap_or_default().min(self.now));
         if let Some(call) = beat.call {
             let is_new = self.join_call(call);
@@ -227,6 +234,8 @@ impl Detector {
     /// Works out who is silent, and sends the heartbeats that are due.
     pub fn review(&mut self, out: &mut Outbox) {
         self.review_silence();
+        self.steady_at.retain(|_, at| *at > self.awake);
+        self.steady_at.extend(self.doubts_disk.then_some((self.me, self.awake + STEADY)));
         let call = self.roll.open_call(self.awake);
         let confirms = call.is_some_and(|call| self.can_confirm(call));
         if std::mem::replace(&mut self.roll.confirms, confirms) != confirms {
@@ -297,6 +306,11 @@ impl Detector {
         others.chain(self.doubts_disk.then_some(self.me)).collect()
     }
 
+    /// Whether a member is heard, and has not doubted its disk of late.
+    pub fn has_steady_disk(&self, node: NodeId) -> bool {
+        self.unheard_for(node) < LATE && !self.steady_at.contains_key(&node)
+    }
+
     pub fn troubled_for(&self) -> Duration {
         self.awake - self.troubled_since
     }
@@ -339,7 +353,7 @@ impl Detector {
 
     /// Whether every member has shown that it hears this node, and is still heard.
     pub fn is_answered_by_all(&self) -> bool {
-        self.members().all(|(_, link)| link.has_answered && !link.is_silent(self.awake))
+        self.members().all(|(_, link)| link.echoed.is_some() && !link.is_silent(self.awake))
     }
 
     fn members(&self) -> impl Iterator<Item = (NodeId, &Link)> {
@@ -353,9 +367,14 @@ impl Detector {
     fn review_silence(&mut self) {
         let is_member = |node: &NodeId| *node == self.me || self.links.get(node).is_some_and(|l| l.is_member);
         let (mut silent, mut told, mut troubled) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
+        // What waited for this node through a pause may be a dead member's last words. It keeps this node frozen, and no more.
+        let mut told_in_pause = BTreeSet::new();
         for (node, link) in self.members().filter(|_| self.is_member) {
             if link.is_silent(self.awake) {
                 silent.push(node);
+            } else if link.is_close() && link.echoed.is_some_and(|at| at < self.woke_at) {
+                told_in_pause
+                    .extend(link.report.silent.iter().chain(&link.report.hearsay).copied().filter(is_member));
             } else if link.is_close() {
                 told.extend(link.report.silent.iter().copied().filter(is_member));
                 troubled.extend(link.report.hearsay.iter().copied().filter(is_member));
@@ -371,6 +390,7 @@ impl Detector {
         if troubled.len() > 1 || !self.has_lease() {
             self.wider_trouble_at = Some(self.awake);
         }
+        troubled.append(&mut told_in_pause);
         self.troubled = troubled;
         silent.truncate(MAX_NAMED);
         let report =
