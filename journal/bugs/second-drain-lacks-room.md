@@ -1,5 +1,9 @@
 # On small folders, a rolling upgrade stopped at its second drain
 
+**This bug is open,** although it is now rare. With the fixes below but the last, one run in 16 was still refused, beside four other scripts on its cores. Its logs were not kept.
+A wrong guess was that the planner runs into a dead end: in membership's test world it finished all four drains with 104 to 152 MiB of room, also when that changed on the way.
+A disk that lags under its logs reports no room, which would call a drain off. That was not ruled out.
+
 **Who found it.** The twelfth outside check's `upgrade`, whose four folders each hold one and a half replicas and 40 MiB.
 
 **How it showed.** The first node was drained and came back. The second drain exited with 125, and said that there was no room for the move.
@@ -9,8 +13,9 @@ With that mended, one run in three still failed, at the fourth drain. Reading ga
 counted twice: as owed in full, and as missing from the free space. And after a refused claim the log took the node to have no room until its next heartbeat.
 A drain that was reviewed in either moment was called off.
 
-**Fix.** Room is [given back](../giving-room-back.md). What a fill has taken of a node's own folder is no longer owed. A node that refuses a claim reports its true room at once.
+**Fix.** Room is [given back](../giving-room-back.md). What a fill has taken of a node's own folder is no longer owed. A node that refuses a claim reports its room at once.
+It also counts what is still free, where it had reported 124 MiB of 147 for the rest of the view.
 
-**Test.** `tests/defects/cluster/second-drain-lacks-room`.
+**Test.** `tests/defects/cluster/second-drain-lacks-room`, an expected failure.
 
 **Cost.** During a fill, a node lists its folder some ten times a second.
