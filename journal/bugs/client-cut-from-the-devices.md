@@ -13,3 +13,4 @@ To move the devices was not built: it costs a view, and a second client may have
 **Test.** `tests/defects/stalls/client-cut-from-the-devices`, where stdout now stands still for 1.6 s, and `cut-client-finishes-its-job`.
 
 **Cost.** The protocol has a new request. A session keeps its detour until the view ends, even if the path is mended. What ends a guest or proves a disk still goes only by direct paths.
+In one run with the path cut, `exec --config` took 4.6 s and `suspend` 20 s, and `resume` went on without that node.

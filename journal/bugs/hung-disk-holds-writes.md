@@ -10,7 +10,7 @@ The first guess, that one thread both orders the writes and makes its own copy, 
 **Fix.** A node says that its disk [lags](../lagging-copies.md) when the guest waits for it, and it has finished nothing for 3 s. The log then gives that copy up if two others are good, and their disks have gone on working.
 What a write needs is unchanged. Writes went on after 3.1 s, and after 3.2 s where the disk was the devices' own.
 
-**Test.** `tests/defects/stalls/hung-disk-holds-writes` and `hung-disk-beside-the-devices`; `hung_disk_lags_only_while_the_guest_waits_for_it` in `disk`;
+**Test.** `tests/defects/stalls/hung-disk-holds-writes`, `hung-disk-beside-the-devices` and `lagging-copy-never-passes-for-the-disk`; `hung_disk_lags_only_while_the_guest_waits_for_it` in `disk`;
 `copy_that_lags_behind_two_others_is_given_up` and `disks_that_stop_together_and_go_on_in_turn_keep_their_copies` in `membership`.
 
 **Cost.** A sound disk that alone takes 3 s over one step loses its replica, which costs a view and a fill. The log has a new word, so the protocol has changed.
