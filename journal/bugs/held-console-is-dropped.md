@@ -1,11 +1,13 @@
 # A long repair drops console output
 
-**This bug is open.** A separate review of protection and membership found it.
+**Who found it.** A separate review of protection and membership.
 
 **How it showed.** The console had a gap although a client was attached.
 
-**Cause.** From reading: ten seconds with no acknowledgment are taken for an absent client.
+**Cause.** Output that waits at the gate is not acknowledged, and ten seconds of that were taken for an absent client.
 
-**Fix.** None was tried. Stopping the guest and its clock at a closed gate should mend it.
+**Fix.** After five seconds at a closed gate, [the guest and its clock stop](../stopping-at-the-gate.md).
 
-**Test.** `tests/defects/protection/held-console-is-dropped`, an expected failure.
+**Cost.** As in that account.
+
+**Test.** In `tests/defects/protection`, `held-console-is-dropped` and `guest-times-out-at-the-gate`.

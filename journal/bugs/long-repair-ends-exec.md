@@ -1,11 +1,14 @@
 # A long repair ends `exec`
 
-**This bug is open.** A separate review of protection and membership found it.
+**Who found it.** A separate review of protection and membership.
 
 **How it showed.** An idle `exec` was ended by a repair of over two minutes.
 
-**Cause.** From reading: its keepalives wait at the gate, and the guest gives the connection up.
+**Cause.** Its keepalives waited at the gate, and the guest gave the connection up.
 
-**Fix.** None was tried. Stopping the guest and its clock at a closed gate should mend it.
+**Fix.** After five seconds at a closed gate, [the guest and its clock stop](../stopping-at-the-gate.md).
 
-**Test.** `tests/defects/protection/long-repair-ends-exec`, an expected failure.
+**Cost.** As in that account.
+
+**Test.** `tests/defects/protection/guest-times-out-at-the-gate` reads the guest's clock through an `exec` that spans the wait.
+It takes the place of the first script, which needed four minutes, and which passed once with the fix.

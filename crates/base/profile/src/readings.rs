@@ -36,6 +36,8 @@ pub struct Readings {
     pub repair_pages: u64,
     /// How long they will take, if that can be told.
     pub repair_time: Option<Duration>,
+    /// For how long output has been waiting for a node or for room, without which the guest cannot be protected.
+    pub room_awaited_for: Duration,
     /// How long ago the last commit was cut, which is the work that a failure would undo.
     pub checkpoint_age: Option<Duration>,
 }

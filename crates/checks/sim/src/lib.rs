@@ -12,6 +12,7 @@ mod faults;
 mod ledger;
 mod network;
 mod node;
+mod operator;
 mod pairs;
 mod replay;
 mod scenario;
@@ -90,6 +91,8 @@ pub struct Coverage {
     pub failed_claims: u64,
     /// How often a node's disk lost its second parity.
     pub lost_logs: u64,
+    /// Waits for room in which the guest was seen to stand still.
+    pub stops_at_gate: u64,
     /// Output that degraded stripes protected after the repair, since the new ones were given up.
     pub outputs_on_spare_parity: u64,
     /// Faults that struck between a failover's first commit and the end of its repair.
@@ -192,6 +195,7 @@ impl std::ops::AddAssign for Coverage {
         self.rebuilds += other.rebuilds;
         self.views_without_parity += other.views_without_parity;
         self.failed_claims += other.failed_claims;
+        self.stops_at_gate += other.stops_at_gate;
         self.lost_logs += other.lost_logs;
         self.outputs_on_spare_parity += other.outputs_on_spare_parity;
         self.faults_in_repair += other.faults_in_repair;

@@ -24,7 +24,7 @@ const SCATTERING_CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/scatter
 const SLAB_PAGES: u32 = 4;
 /// As in `guest.c`.
 const CLEARED_PAGES: u32 = 96;
-const ROOMY_BUDGET_PAGES: u32 = 4096;
+pub(crate) const ROOMY_BUDGET_PAGES: u32 = 4096;
 
 /// The kind of a run. Its seed chooses the rest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::Args)]

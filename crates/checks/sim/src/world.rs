@@ -17,6 +17,7 @@ use crate::faults::{Fault, Nemesis};
 use crate::ledger::Ledger;
 use crate::network::{Network, Packet};
 use crate::node::{Effect, Node, Skew};
+use crate::operator::Standstill;
 use crate::replay::Replayer;
 use crate::scenario::{Cores, Frames, Scenario, Setup};
 use crate::{Coverage, Report, Violation, ensure};
@@ -30,6 +31,7 @@ pub(crate) enum Event {
     Turn(NodeId),
     Arrival(Packet),
     Fault(Fault),
+    Operator(Standstill),
 }
 
 pub(crate) struct World {
@@ -119,6 +121,7 @@ impl World {
             self.add(node);
         }
         self.plan_fault();
+        self.plan(self.now, Event::Operator(Standstill::new()));
         let violation = self.run_to_the_end().err();
         if violation.is_some() {
             let accounts: Vec<_> = self
@@ -166,6 +169,7 @@ impl World {
                 Event::Turn(id) => self.take_turn(id)?,
                 Event::Arrival(packet) => self.deliver(packet)?,
                 Event::Fault(fault) => self.inject(fault),
+                Event::Operator(before) => self.look_for_want_of_room(&before)?,
             }
             for (time, packet) in self.network.flush(self.now, &mut self.rng) {
                 self.plan(time, Event::Arrival(packet));
@@ -278,7 +282,7 @@ impl World {
                     let read =
                         |view: &View| engine.with_board(view.id, |board, mark| self.client.read(board, mark));
                     engine.view().as_deref().and_then(read).transpose()?;
-                    if self.client.bytes_read() > before && !self.client.finished {
+                    if self.client.bytes_read() > before {
                         self.judge_new_output(id)?;
                     }
                 }
@@ -287,7 +291,7 @@ impl World {
         Ok(())
     }
 
-    /// Nothing is released unless it is protected, or the last commit had only two members, or parity has had no room.
+    /// Nothing is released unless it is protected, or the last commit had only two members.
     fn judge_new_output(&mut self, id: NodeId) -> Result<(), Violation> {
         let (engine, view) = (&self.nodes[&id].engine, &self.view);
         let status = engine.membership();
@@ -299,7 +303,8 @@ impl World {
         if self.has_begun_without_parity || status.history.iter().any(is_refusal) {
             self.coverage.outputs_on_spare_parity +=
                 u64::from(status.protected && !self.has_begun_without_parity);
-        } else if view.shape.protect && !is_a_pair {
+        }
+        if view.shape.protect && !is_a_pair {
             ensure!(engine.is_protected(), "node {id} released output that one more loss would take back");
             self.coverage.outputs_after_repair +=
                 u64::from(engine.status().rollback.is_some_and(|it| it.view == self.view.id));

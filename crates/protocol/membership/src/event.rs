@@ -60,6 +60,8 @@ pub enum Gate {
     AwaitsRepair,
     /// Not before a second replica has been filled.
     AwaitsReplica,
+    /// Not before a node joins, or a disk gets room for parity or for a second replica.
+    AwaitsRoom,
 }
 
 /// Why a node has stopped its vCPUs.

@@ -47,6 +47,11 @@ impl Clock {
             .is_ok()
     }
 
+    /// Ends the lease now.
+    pub fn stop(&mut self, host: Duration) {
+        *self.lease_end.get_mut() = self.now(host).0 as i64;
+    }
+
     /// The host time at which a running clock reads `time`.
     pub fn host_time_of(&self, time: GuestTime) -> Duration {
         let ticks = time.0.saturating_add_signed(-self.offset.load(SeqCst));

@@ -11,8 +11,9 @@ use spanvm_memory::Pool;
 use spanvm_policy::Switches;
 use spanvm_profile::{Count, Meter, Readings};
 use spanvm_sync::Mutex;
-use spanvm_units::{Access, Epoch, NodeId, ViewId};
+use spanvm_units::{Access, Epoch, GuestTime, NodeId, ViewId};
 
+use crate::clock::Clock;
 use crate::probe::Recordings;
 use crate::refusal::Refusals;
 use crate::turnover::Turnover;
@@ -29,6 +30,8 @@ pub(crate) struct Context {
     pub is_audited: bool,
     /// Set while membership wants the guest stopped for lack of a node.
     pub frozen: AtomicBool,
+    /// Set while the guest has [waited too long](crate::gate_wait) at the gate. It changes only while the world is stopped.
+    pub stopped_at_gate: AtomicBool,
     /// The epoch of a snapshot that could still be resumed, or zero.
     current_snapshot: AtomicU64,
     /// A staged epoch that membership has not heard of yet. Its lock comes before the stop-the-world lock, so it must wait.
@@ -61,6 +64,7 @@ impl Context {
             pool,
             alarm,
             frozen,
+            stopped_at_gate: AtomicBool::new(false),
             current_snapshot: AtomicU64::new(0),
             report,
             refusals: Refusals::default(),
@@ -78,6 +82,16 @@ impl Context {
             self.refusals.note(view, from, refused);
             self.alarm.ring_now();
         }
+    }
+
+    /// A clock that reads `time` now, and runs unless the guest is stopped at the gate.
+    pub fn clock_at(&self, time: GuestTime) -> Clock {
+        let now = self.host.now();
+        let mut clock = Clock::starting_at(time, now);
+        if self.stopped_at_gate.load(Relaxed) {
+            clock.stop(now);
+        }
+        clock
     }
 
     /// The commit in the last snapshot, for as long as that is not spent.

@@ -6,6 +6,7 @@
 //!
 //! A commit is not enough while one more loss would take it. All that the guest has done then waits at the [`Gate`], with no deadline:
 //! streams, frames, changes to a disk, the confirmation of input and a halt. So does what the last view had committed and not yet sent.
+//! A long wait [stops the guest](crate::gate_wait).
 //! A client's claim shows nothing of the guest, and passes. So does the end of a guest whose disks have failed, which no repair can protect.
 //!
 //! Its effects must happen in the order in which it made them: a line that is raised and then lowered must not arrive the

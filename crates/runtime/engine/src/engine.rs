@@ -19,6 +19,7 @@ use spanvm_units::{DiskNews, Lane, NodeId, Ruling, ViewId};
 
 use crate::context::Context;
 use crate::dispatch::{BootSpec, Dispatcher, Inbox, Share, ShareCursor};
+use crate::gate_wait::GateWait;
 use crate::memory::DeferredFree;
 use crate::probe::Recording;
 use crate::wire::{Envelope, Refused};
@@ -45,6 +46,7 @@ struct Group {
     next_tick: Duration,
     /// Whether the devices have heard what the latest events mean for their output.
     is_gate_set: bool,
+    gate_wait: GateWait,
     departure: Option<Departure>,
 }
 
@@ -54,14 +56,14 @@ impl Engine {
         spec.view.members.iter().filter(|member| member.id != me).for_each(|member| host.connect(member));
         let cx = Arc::new(Context::new(me, host, Arc::new(pool)));
         let inbox = Inbox::power_on(cx.clone(), spec, segments);
-        Self::new(Membership::found(me, spec.view.clone(), cx.host.now()), inbox, cx)
+        Self::new(Membership::found(me, spec.view.clone(), cx.host.now()), GateWait::at_power_on(), inbox, cx)
     }
 
     /// A node that asks to join a running guest.
     pub fn join(me: Member, host: Arc<dyn Host>, pool: Pool, contacts: Vec<Member>) -> Self {
         contacts.iter().for_each(|member| host.connect(member));
         let cx = Arc::new(Context::new(me.id, host, Arc::new(pool)));
-        Self::new(Membership::join(me, contacts, cx.host.now()), Inbox::default(), cx)
+        Self::new(Membership::join(me, contacts, cx.host.now()), GateWait::default(), Inbox::default(), cx)
     }
 
     /// A node that goes on from its share of a held view. The guest must be able to do without the member that is `lost`.
@@ -77,11 +79,12 @@ impl Engine {
         let cx = Arc::new(Context::new(me, host, share.pool.clone()));
         cx.set_current_snapshot(held.resume.as_ref().map(|resume| resume.epoch));
         let inbox = Inbox::from_share(&cx, view, share, lost.is_some());
-        Self::new(Membership::after_suspension(me, held, lost, cx.host.now()), inbox, cx)
+        Self::new(Membership::after_suspension(me, held, lost, cx.host.now()), GateWait::default(), inbox, cx)
     }
 
-    fn new(membership: Membership, inbox: Inbox, cx: Arc<Context>) -> Self {
-        let group = Group { membership, next_tick: Duration::ZERO, departure: None, is_gate_set: false };
+    fn new(membership: Membership, gate_wait: GateWait, inbox: Inbox, cx: Arc<Context>) -> Self {
+        let group =
+            Group { membership, next_tick: Duration::ZERO, departure: None, is_gate_set: false, gate_wait };
         Self {
             cx,
             group: Mutex::new(Level::Membership, group),
@@ -165,7 +168,10 @@ impl Engine {
 
     /// A disk request has ended. One from an earlier view means nothing: its id may be another's by now.
     pub fn handle_disk_done(&self, view: ViewId, id: u64, result: Result<Vec<u8>, DiskError>) {
-        self.with_board(view, |board, _| board.handle_disk_done(id, result));
+        let has_failed = result.is_err();
+        if self.with_board(view, |board, _| board.handle_disk_done(id, result)).is_some() && has_failed {
+            self.group.lock().gate_wait.handle_disk_failure(self.cx.host.now());
+        }
     }
 
     /// Asks for a node to be emptied and let go.
@@ -287,6 +293,7 @@ impl Engine {
     /// The dials, less those that only the host can read: traffic and the vCPUs' time.
     pub fn readings(&self) -> Readings {
         let mut readings = self.cx.readings();
+        readings.room_awaited_for = self.group.lock().gate_wait.room_awaited_for(readings.uptime);
         self.with_guest(|guest| guest.read_dials(&mut readings));
         readings
     }
@@ -354,6 +361,7 @@ impl Engine {
         if !group.is_gate_set {
             self.review_gate(group);
         }
+        self.set_stopped_at_gate(group.gate_wait.stops_guest(self.cx.host.now()));
         while let Some((to, message)) = group.membership.poll_message() {
             if !self.cx.host.is_stuck(to) {
                 Envelope::Membership(message).encode(|bytes| self.cx.host.send(to, Lane::Urgent, bytes));
@@ -362,7 +370,24 @@ impl Engine {
     }
 
     fn review_gate(&self, group: &mut Group) {
-        group.is_gate_set = self.with_guest(|guest| guest.review_gate(&group.membership)) == Some(true);
+        let review = |guest: &Dispatcher| {
+            let gate = group.membership.gate();
+            group.gate_wait.handle_gate(gate, self.cx.host.now());
+            guest.review_gate(gate)
+        };
+        group.is_gate_set = self.with_guest(review) == Some(true);
+    }
+
+    fn set_stopped_at_gate(&self, is_stopped: bool) {
+        if is_stopped == self.cx.stopped_at_gate.load(Relaxed) {
+            return;
+        }
+        let mut inbox = self.stop_world();
+        self.cx.stopped_at_gate.store(is_stopped, Relaxed);
+        inbox.guest.iter_mut().for_each(Dispatcher::restart_clock);
+        drop(inbox);
+        self.cx.alarm.ring_now();
+        self.cx.host.wake_worker();
     }
 
     fn apply(&self, event: Event, membership: &Membership) {

@@ -10,7 +10,7 @@
 //! |---|---|---|
 //! | Routing | `engine`, `dispatch` | Gives each event to its owner, and routes the effects that come back. |
 //! | Owners | `memory`, `vcpus`, `checkpoint`, `devices`, `scouts` | Each keeps its state and its locks private, and never calls another. |
-//! | Services | `node`, `scheduler`, `backend`, `chunker`, `clock`, `wire`, `refusal` | What any owner may use: sending, time, run queues, the CPU, and policy. |
+//! | Services | `node`, `scheduler`, `backend`, `chunker`, `clock`, `gate_wait`, `wire`, `refusal` | What any owner may use: sending, time, run queues, the CPU, and policy. |
 //!
 //! [`spanvm_sync::Level`] gives the order of all locks. Methods that take `&self` run on many threads at once. Those that
 //! take `&mut self` run while the world is stopped: no vCPU is running, and no message is half handled.
@@ -23,6 +23,7 @@ mod context;
 mod devices;
 mod dispatch;
 mod engine;
+mod gate_wait;
 mod host;
 mod memory;
 mod node;

@@ -75,7 +75,7 @@ impl LocalNode {
         Self {
             id,
             epoch,
-            clock: Clock::starting_at(time, cx.host.now()),
+            clock: cx.clock_at(time),
             scheduler: Scheduler::new(&cx, &view, epoch, vcpus),
             cpus: Cpus::new(&cx, &view, vcpus, false),
             policy,
@@ -93,12 +93,26 @@ impl LocalNode {
         self.clock.now(self.cx.host.now())
     }
 
+    /// Lets the clock run on, unless the guest is stopped at the gate. If this fails, it must be restarted.
+    #[must_use]
+    pub fn renew_clock(&self, now: Duration) -> bool {
+        self.is_stopped_at_gate() || self.clock.renew(now)
+    }
+
+    pub fn restart_clock(&mut self) {
+        self.clock = self.cx.clock_at(self.now());
+    }
+
     pub fn host_time(&self) -> Duration {
         self.cx.host.now()
     }
 
     pub fn is_frozen(&self) -> bool {
         self.cx.frozen.load(Relaxed)
+    }
+
+    pub fn is_stopped_at_gate(&self) -> bool {
+        self.cx.stopped_at_gate.load(Relaxed)
     }
 
     /// Whether this node has [refused](crate::refusal) something in this view, and so takes no further part in it.

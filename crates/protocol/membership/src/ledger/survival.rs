@@ -36,21 +36,19 @@ impl Ledger {
 
     /// Whether committed output may leave, which it may while the guest [is protected](Self::is_protected).
     ///
-    /// It waits for a repair, even one that hung disks hold up, but not on two members, where parity has no room, or where no two disks are good.
-    /// Such a guest does not fall silent when a node or some room comes, either.
+    /// Only two members speak unprotected, since they can never fail over.
     pub fn gate(&self) -> Gate {
         let view = &self.view;
+        let is_a_pair = view.members.len().min(self.commits.view.members.len()) < MIN_PROTECTED_MEMBERS;
         let good_disks = view.members.iter().filter(|member| !self.planner.bad_disks.contains(&member.id));
-        let is_beyond_repair = view.members.len().min(self.commits.view.members.len())
-            < MIN_PROTECTED_MEMBERS
-            || good_disks.count() < MIN_COPIES
-            || !view.covers_all(self.stripes_relied_on());
-        if view.shape.tolerance.unprotected_output || is_beyond_repair || self.is_protected() {
+        if view.shape.tolerance.unprotected_output || is_a_pair || self.is_protected() {
             Gate::Open
         } else if self.commits.exposed {
             Gate::AwaitsCommit
         } else if !self.commits.whole {
             Gate::AwaitsRepair
+        } else if !self.is_memory_protected() || good_disks.count() < MIN_COPIES {
+            Gate::AwaitsRoom
         } else {
             Gate::AwaitsReplica
         }

@@ -98,14 +98,15 @@ fn output_waits_while_a_loss_and_a_bad_disk_leave_one_good_copy() {
 }
 
 #[test]
-fn output_does_not_wait_for_a_copy_that_no_disk_can_take() {
+fn output_waits_for_a_copy_that_no_disk_can_take_until_one_is_mended() {
     let (mut world, members) = settled(4, 0);
+    let state =
+        |world: &World| (world.status(members[0]).survives, world.nodes[&members[0]].membership.gate());
     members[1..].iter().for_each(|&node| world.set_disk(node, true));
     world.run(secs(20));
-    assert_eq!(
-        (world.status(members[0]).survives, world.nodes[&members[0]].membership.gate()),
-        (0, Gate::Open)
-    );
+    assert_eq!(state(&world), (0, Gate::AwaitsRoom));
+    world.set_disk(members[1], false);
+    world.run_until(secs(90), |world| state(world) == (1, Gate::Open));
 }
 
 #[test]

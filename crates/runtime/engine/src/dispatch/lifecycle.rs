@@ -26,7 +26,6 @@ use spanvm_vcpu::{Part, VcpuMessage};
 use super::{Dispatcher, Share};
 use crate::backend::Backend;
 use crate::checkpoint::{Checkpoints, Demands, Event, Kept, Saved, SavedState};
-use crate::clock::Clock;
 use crate::context::Context;
 use crate::devices::Devices;
 use crate::memory::{DeferredFree, LastingMemory, Memory};
@@ -247,6 +246,11 @@ impl Dispatcher {
         }
     }
 
+    /// The guest has stopped at the gate, or goes on.
+    pub fn restart_clock(&mut self) {
+        self.node.restart_clock();
+    }
+
     /// The guest's writes wait for the planned view, so a grace would only prolong their pause.
     pub fn hurry_view(&mut self) {
         self.node.policy.grace.admit_views();
@@ -278,8 +282,8 @@ impl Dispatcher {
 impl Dispatcher {
     pub fn handle_time_stopped(&mut self) {
         let (now, node) = (self.node.host_time(), &mut self.node);
-        if !node.clock.renew(now) {
-            node.clock = Clock::starting_at(node.clock.now(now), now);
+        if !node.renew_clock(now) {
+            node.restart_clock();
         }
         if node.policy.grace.next_step_at().is_some_and(|due| due <= now) {
             node.policy.grace.advance(now);

@@ -30,7 +30,7 @@ use std::time::Duration;
 
 use spanvm_board::{Board, Mark};
 use spanvm_coherence::HolderId;
-use spanvm_membership::{Membership, View};
+use spanvm_membership::{Gate, View};
 use spanvm_policy::{Account, Situation};
 use spanvm_profile::Readings;
 use spanvm_units::{Lane, NodeId, VcpuId};
@@ -203,7 +203,7 @@ impl Dispatcher {
         if node.is_frozen() || node.has_refused() || self.is_restoring() {
             return false;
         }
-        if !node.clock.renew(now) {
+        if !node.renew_clock(now) {
             return true;
         }
         self.memory(|memory| memory.serve_delegations());
@@ -211,6 +211,7 @@ impl Dispatcher {
             match node.scheduler.pop_alarm(node.clock.now(now)) {
                 Ok(Task::Vcpu(slot)) => self.request(slot, Request::Alarm),
                 Ok(_) => self.devices().schedule(node),
+                Err(_) if node.is_stopped_at_gate() => break None,
                 Err(next) => break next.map(|time| node.clock.host_time_of(time)),
             }
         };
@@ -230,11 +231,11 @@ impl Dispatcher {
     }
 
     /// Lets output leave, or has it wait, as the log says. Returns whether this node has the devices, or never will in this view.
-    pub fn review_gate(&self, membership: &Membership) -> bool {
+    pub fn review_gate(&self, gate: Gate) -> bool {
         let Some(devices) = self.devices.as_ref().filter(|_| !self.is_restoring()) else {
             return self.node.view.devices != self.node.id;
         };
-        devices.set_gate(&self.node, membership.gate(), &mut DeviceWiring(self));
+        devices.set_gate(&self.node, gate, &mut DeviceWiring(self));
         true
     }
 
@@ -276,6 +277,7 @@ impl Dispatcher {
     fn guest_may_run(&self) -> bool {
         let is_frozen = self.node.is_frozen() && !spanvm_planted::planted("no-freeze");
         !(is_frozen
+            || self.node.is_stopped_at_gate()
             || self.node.has_refused()
             || self.is_quiescing()
             || self.is_restoring()

@@ -1,0 +1,18 @@
+# Stopping the guest at a closed gate
+
+**The problem.** Output can wait at the gate for any time, and the guest took that silence for dead peers. It [dropped console output](bugs/held-console-is-dropped.md) after 10 s,
+and [ended `exec`](bugs/long-repair-ends-exec.md) after 120 s. Every timeout in the user's own programs was at the same risk.
+
+| Option | Verdict |
+|---|---|
+| Teach each timeout about the gate. | Not built. It cannot reach the user's programs. |
+| Stop as soon as the gate closes. | Not built. Every failover closes it, and the guest would then fill its caches after the wait, not during it, which adds to the five seconds. |
+| Freeze, as for a silent node. | Not built. A frozen guest cuts no epochs, and repairs need commits. Nor is it suspended at a shutdown, or joined by an idle node. |
+| Stop the vCPUs, the devices and the clock after five seconds, and go on with epochs. | Chosen. A wait that long has already missed the five seconds, and it is half of the console's patience. |
+
+Each node counts for itself, across views. Agreement is not needed, since a node that stops early is only a slow one.
+
+Three details came from reading. A new view gave the clock a lease of two seconds, so a row of views would have let it creep on. A joiner's clock would have pulled the others five seconds forward,
+so a node that joins or resumes at a closed gate stops at once. And a job whose disks have failed is halted by its devices, so a failed request gives them another five seconds.
+
+**Cost.** A guest with no parity to spare does no work during the rest of a long repair, where it used to compute in silence. Its clock falls behind by as much, as in a freeze.
