@@ -355,6 +355,8 @@ impl Engine {
             if let Event::Dropped(departure) = event {
                 group.departure = Some(departure);
             }
+            // A commit may itself close the gate, and a view brings new devices.
+            self.review_gate(group);
             self.apply(event, &group.membership);
             self.review_gate(group);
         }
