@@ -60,8 +60,10 @@ pub enum Gate {
     AwaitsRepair,
     /// Not before a second replica has been filled.
     AwaitsReplica,
-    /// Not before a node joins, or a disk gets room for parity or for a second replica.
+    /// Not before a node joins, or the folders get room for parity.
     AwaitsRoom,
+    /// Not before a second disk is good. Memory is protected, so changes go to the disks, which confirm none without two copies.
+    AwaitsDisk,
 }
 
 /// Why a node has stopped its vCPUs.

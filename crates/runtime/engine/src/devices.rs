@@ -8,6 +8,7 @@
 //! streams, frames, changes to a disk, the confirmation of input and a halt. So does what the last view had committed and not yet sent.
 //! A long wait [stops the guest](crate::gate_wait).
 //! A client's claim shows nothing of the guest, and passes. So does the end of a guest whose disks have failed, which no repair can protect.
+//! Only a change can show that they have, so changes pass while nothing but [a good disk](Gate::AwaitsDisk) is lacking.
 //!
 //! Its effects must happen in the order in which it made them: a line that is raised and then lowered must not arrive the
 //! other way round. So they are not returned, but handed to the caller's [`Wiring`] while the board is still locked.
@@ -255,7 +256,8 @@ impl State {
     fn release(&mut self) -> bool {
         let is_open = self.gate == Gate::Open || self.board.halt(&self.committed) == Some(Halt::DiskFailed);
         let passed = if is_open { &self.committed } else { &self.released };
-        let released = Mark { client: self.committed.client, ..*passed };
+        let Mark { disk_requests, .. } = if self.gate == Gate::AwaitsDisk { &self.committed } else { passed };
+        let released = Mark { client: self.committed.client, disk_requests: *disk_requests, ..*passed };
         std::mem::replace(&mut self.released, released) != self.released
     }
 

@@ -26,7 +26,8 @@ impl GateWait {
 
     pub fn handle_gate(&mut self, gate: Gate, now: Duration) {
         self.stops_at = if gate == Gate::Open { Duration::MAX } else { self.stops_at.min(now + PATIENCE) };
-        self.lacks_room_since = (gate == Gate::AwaitsRoom).then(|| self.lacks_room_since.unwrap_or(now));
+        self.lacks_room_since =
+            matches!(gate, Gate::AwaitsRoom | Gate::AwaitsDisk).then(|| self.lacks_room_since.unwrap_or(now));
     }
 
     /// The devices need a turn, to end a guest that no repair can save.

@@ -47,8 +47,10 @@ impl Ledger {
             Gate::AwaitsCommit
         } else if !self.commits.whole {
             Gate::AwaitsRepair
-        } else if !self.is_memory_protected() || good_disks.count() < MIN_COPIES {
+        } else if !self.is_memory_protected() {
             Gate::AwaitsRoom
+        } else if good_disks.count() < MIN_COPIES {
+            Gate::AwaitsDisk
         } else {
             Gate::AwaitsReplica
         }

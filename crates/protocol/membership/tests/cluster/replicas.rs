@@ -104,7 +104,7 @@ fn output_waits_for_a_copy_that_no_disk_can_take_until_one_is_mended() {
         |world: &World| (world.status(members[0]).survives, world.nodes[&members[0]].membership.gate());
     members[1..].iter().for_each(|&node| world.set_disk(node, true));
     world.run(secs(20));
-    assert_eq!(state(&world), (0, Gate::AwaitsRoom));
+    assert_eq!(state(&world), (0, Gate::AwaitsDisk));
     world.set_disk(members[1], false);
     world.run_until(secs(90), |world| state(world) == (1, Gate::Open));
 }
