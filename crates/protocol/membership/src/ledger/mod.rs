@@ -10,6 +10,7 @@ mod commits;
 mod disks;
 mod drain;
 mod parities;
+mod plans;
 mod refusals;
 mod snapshots;
 mod survival;

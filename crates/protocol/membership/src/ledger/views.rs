@@ -58,30 +58,6 @@ impl Ledger {
         }
     }
 
-    fn enter_planned_view(&mut self, changes: &mut Vec<Change>) {
-        let (successor, joiners, leaving) =
-            (self.successor(), self.admission.admitted(), self.planner.leaving);
-        let survives = |view: &View, margin: usize| margin.min((view.members.len() - 1) / 2);
-        let before = survives(&self.view, self.spare_parities(&[]).unwrap_or(0));
-        let view = self.planner.plan(successor, &joiners).expect("every change to the plan is reviewed");
-        let after = survives(&view, margin_of(&view));
-        // Every member would fail this at once, so it stops only tests and the simulator.
-        debug_assert!(after >= before || leaving.is_some() && after > 0, "a plan lowers the protection");
-        self.enter(view, changes);
-        if let Some(node) = leaving.filter(|_| after < before) {
-            self.record(format!("without node {node} the guest survives one loss, and no longer two"));
-        }
-        for Member { id, address, .. } in joiners {
-            if self.view.member(id).is_some() {
-                self.record(format!("node {id} at {address} joined"));
-            }
-        }
-        if let Some(node) = leaving.filter(|&node| self.view.member(node).is_none()) {
-            self.record(format!("node {node} was drained, and has left"));
-            self.depart(node, Departure::Drained, changes);
-        }
-    }
-
     pub(super) fn evict(&mut self, lost: &[NodeId], doubtful_disks: &[NodeId], changes: &mut Vec<Change>) {
         let (mut rest, epoch) = (self.successor(), self.commits.epoch);
         let evicted = Vec::from_iter(rest.members.extract_if(.., |member| lost.contains(&member.id)));
