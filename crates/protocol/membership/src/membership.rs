@@ -362,6 +362,7 @@ impl Membership {
             self.stagings.own.iter().map(|(&(view, epoch), &staged)| Body::Staged(view, epoch, staged));
         let mut requests: Vec<Body> = staged.chain(self.drain.map(Body::Drain)).collect();
         requests.extend(self.news_of_claim());
+        requests.extend(self.news_of_seal());
         if self.has_news_of_room() {
             requests.push(Body::SpillRoom(self.me.spill_pages));
         }
@@ -377,6 +378,11 @@ impl Membership {
 
     fn news_of_claim(&self) -> Option<Body> {
         self.claim.answer().filter(|_| self.is_claimant()).map(|(view, is_met)| Body::Claim(view, is_met))
+    }
+
+    fn news_of_seal(&self) -> Option<Body> {
+        let ledger = self.ledger().filter(|ledger| ledger.awaits_seal_of(self.me.id))?;
+        Some(Body::Disk(ledger.view.id, self.me.id, DiskNews::Sealed))
     }
 
     fn has_news_of_room(&self) -> bool {
@@ -515,6 +521,9 @@ impl Membership {
             self.detector
                 .watch(&ledger.view, ledger.admission.applicants.iter().map(|applicant| applicant.member.id));
             self.leader.handle_change();
+        }
+        if let Some(request) = self.news_of_seal() {
+            self.ask_leader(request);
         }
     }
 

@@ -30,10 +30,29 @@ impl Ledger {
             }
             DiskNews::Failed | DiskNews::Mended => return,
         }
-        // The devices move only with a view, which needs memory to be whole. Until then they do without a copy beside them.
-        let kept = self.commits.whole.then_some(self.view.devices);
-        self.planner.give_up_bad_replicas(&mut self.replicas.current, kept);
-        self.review();
+        let is_confirmed = news == DiskNews::Sealed;
+        let needed = self.needed_replicas();
+        self.replicas.current.retain(|it| needed.contains(it) || it.seeded && !is_confirmed);
+        if self.replicas.current == needed {
+            self.review();
+        }
+    }
+
+    /// Whether a member with a good copy should say again that it is sealed.
+    ///
+    /// A sealed copy on a bad disk is given up only after that, since the nodes with the good ones may have died unnoticed.
+    pub fn awaits_seal_of(&self, node: NodeId) -> bool {
+        !self.view.is_held()
+            && self.replicas.current.contains(&Replica { node, seeded: true })
+            && !self.planner.bad_disks.contains(&node)
+            && self.replicas.current != self.needed_replicas()
+    }
+
+    /// The devices move only with a view, which needs memory to be whole. Until then they do without a copy beside them.
+    fn needed_replicas(&self) -> Vec<Replica> {
+        let mut needed = self.replicas.current.clone();
+        self.planner.give_up_bad_replicas(&mut needed, self.commits.whole.then_some(self.view.devices));
+        needed
     }
 
     /// The view that changes only the replicas, if one is due. Only devices with no good copy beside them do not wait for a fill.
