@@ -17,11 +17,11 @@ use spanvm_engine::{Engine, Status};
 use spanvm_membership::{MIN_PROTECTED_MEMBERS, Member, View};
 use spanvm_units::{Epoch, NodeId};
 
-use crate::Faults;
 use crate::node::Node;
 use crate::pairs::Step;
 use crate::scenario::member;
 use crate::world::{Event, World};
+use crate::{Faults, promised};
 
 /// After a pause or a cut has ended, the eviction that it caused may still be on its way for this long.
 const AFTERMATH: Duration = Duration::from_secs(2);
@@ -38,6 +38,7 @@ pub(crate) enum Fault {
     NextAfter(Epoch),
     SurvivableCrash,
     Pair(Step),
+    Promised(promised::Step),
     Resume(NodeId),
     Heal(NodeId, NodeId),
     /// A new process on the server of an old one. It remembers nothing, whatever its disk holds.
@@ -61,6 +62,7 @@ impl Nemesis {
             Faults::Network | Faults::Pairs => 0,
             Faults::All | Faults::Survivable => rng.random_range(1..=6),
             Faults::Late | Faults::InRepair | Faults::SecondParity => rng.random_range(2..=8),
+            Faults::Promised => rng.random_range(4..=12),
         };
         let (disturbances, last_fault_at, may_have_lost_two) = Default::default();
         Self {
@@ -113,6 +115,7 @@ impl World {
     pub fn inject(&mut self, fault: Fault) {
         match fault {
             Fault::Pair(step) => return self.take_pair_step(step),
+            Fault::Promised(step) => return self.take_step(step),
             Fault::Next if self.scenario.setup.faults == Faults::Pairs => {
                 return self.take_pair_step(Step::First);
             }
@@ -150,6 +153,9 @@ impl World {
         let Some(victim) = self.any_member() else { return };
         let others: Vec<NodeId> = self.nodes.keys().copied().filter(|&id| id != victim).collect();
         let Some(&other) = others.choose(&mut self.rng) else { return };
+        if self.scenario.setup.faults == Faults::Promised {
+            return self.strike_beside_bad_disks(victim, other);
+        }
         let both_ways = |other: &NodeId| [(victim, *other), (*other, victim)];
         match self.rng.random_range(0..20) {
             0..6 => self.inject(Fault::SurvivableCrash),
@@ -166,17 +172,20 @@ impl World {
             13 => self.cut(vec![(victim, other)]),
             14 => self.cut(others.iter().map(|&other| (victim, other)).collect()),
             15 => self.cut(others.iter().map(|&other| (other, victim)).collect()),
-            16..18 => self.join(member(
-                victim,
-                100 + self.nemesis.last_id.0 as u16,
-                self.nodes[&victim].member.budget_pages,
-            )),
-            _ => {
-                let answer = self.nodes[&other].engine.drain(victim);
-                self.note(format!("node {victim} is to be drained: {answer:?}"));
-                self.plan_turn(other, self.now);
-            }
+            16..18 => self.join_beside(victim),
+            _ => self.drain(victim, other),
         }
+    }
+
+    /// A new server joins, which is as large as that of `like`.
+    pub fn join_beside(&mut self, like: NodeId) {
+        self.join(member(like, 100 + self.nemesis.last_id.0 as u16, self.nodes[&like].member.budget_pages));
+    }
+
+    pub fn drain(&mut self, victim: NodeId, asked: NodeId) {
+        let answer = self.nodes[&asked].engine.drain(victim);
+        self.note(format!("node {victim} is to be drained: {answer:?}"));
+        self.plan_turn(asked, self.now);
     }
 
     fn any_member(&mut self) -> Option<NodeId> {
@@ -208,16 +217,14 @@ impl World {
     }
 
     pub fn can_survive_a_crash(&self) -> bool {
-        let is_protected = |(&id, node): (&NodeId, &Node)| {
+        let is_protected = |node: &Node| {
             let status = node.engine.status().membership;
-            let has_bad_log = node.engine.pool().logs().has_lost_a_log()
-                || self.scenario.setup.frames.loses_logs(self.view.id, id);
             (status.protected || self.view.shape.tolerance.losses() > 1 && status.survives > 0)
                 && status.view == self.view.id
-                // That is a loss too, which nobody may have noticed yet.
-                && (!has_bad_log || status.protected && self.can_be_protected())
+                // That is a loss too, which the log may not have heard of.
+                && (!node.engine.pool().logs().has_lost_a_log() || status.protected && self.can_be_protected())
         };
-        let mut members = self.view.members.iter().map(|member| self.nodes.get_key_value(&member.id));
+        let mut members = self.view.members.iter().map(|member| self.nodes.get(&member.id));
         self.nemesis.disturbances.iter().all(|&until| until < self.now)
             && members.all(|node| node.is_some_and(is_protected))
     }
@@ -301,7 +308,7 @@ impl World {
     }
 
     /// Far below the timeouts, near them, or well above.
-    fn outage(&mut self) -> Duration {
+    pub fn outage(&mut self) -> Duration {
         let longest_ms = *[100, 3_000, 8_000].choose(&mut self.rng).expect("there are choices");
         Duration::from_millis(self.rng.random_range(1..longest_ms))
     }

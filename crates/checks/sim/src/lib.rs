@@ -14,6 +14,7 @@ mod network;
 mod node;
 mod operator;
 mod pairs;
+mod promised;
 mod replay;
 mod scenario;
 mod threads;
@@ -91,6 +92,8 @@ pub struct Coverage {
     pub failed_claims: u64,
     /// How often a node's disk lost its second parity.
     pub lost_logs: u64,
+    /// Losses that struck while the disk of a survivor was full, failed or hung.
+    pub losses_beside_bad_disks: u64,
     /// Waits for room in which the guest was seen to stand still.
     pub stops_at_gate: u64,
     /// Output that degraded stripes protected after the repair, since the new ones were given up.
@@ -196,6 +199,7 @@ impl std::ops::AddAssign for Coverage {
         self.views_without_parity += other.views_without_parity;
         self.failed_claims += other.failed_claims;
         self.stops_at_gate += other.stops_at_gate;
+        self.losses_beside_bad_disks += other.losses_beside_bad_disks;
         self.lost_logs += other.lost_logs;
         self.outputs_on_spare_parity += other.outputs_on_spare_parity;
         self.faults_in_repair += other.faults_in_repair;

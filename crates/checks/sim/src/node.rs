@@ -10,6 +10,8 @@ use spanvm_membership::{Member, View};
 use spanvm_memory::{PageBytes, Pool};
 use spanvm_units::{DiskNews, Epoch, Lane, NodeId, PageNumber, ViewId};
 
+use crate::faults::LOOK_AGAIN;
+use crate::promised::Disk;
 use crate::{Frames, Setup};
 
 pub(crate) struct Node {
@@ -19,6 +21,9 @@ pub(crate) struct Node {
     pub workers: [Worker; 2],
     pub clock: Skew,
     pub paused: bool,
+    pub disk: Disk,
+    /// When it may next tell the log of that disk, once that has ever been bad.
+    disk_news_at: Duration,
     /// When its next turn is, if one is planned.
     pub turn_at: Option<Duration>,
     /// The last view whose room it has looked for.
@@ -86,6 +91,8 @@ impl Node {
             workers: Default::default(),
             clock,
             paused: false,
+            disk: Disk::Sound,
+            disk_news_at: Duration::MAX,
             turn_at: None,
             claimed: ViewId(0),
         }
@@ -95,10 +102,44 @@ impl Node {
         let Some(view) = self.engine.view().filter(|view| view.id > self.claimed) else { return };
         self.claimed = view.id;
         let id = self.member.id;
-        self.engine.pool().logs().set_stuck(frames.loses_logs(view.id, id));
-        if let Some(is_met) = frames.claim(view.id, id).filter(|_| view.claimants().contains(&id)) {
+        self.engine.pool().logs().set_stuck(self.takes_no_writes() || frames.loses_logs(view.id, id));
+        let answer = match self.disk {
+            Disk::Sound => frames.claim(view.id, id),
+            Disk::Full | Disk::Failed => Some(false),
+            Disk::Hung => None,
+        };
+        if let Some(is_met) = answer.filter(|_| view.claimants().contains(&id)) {
             self.engine.handle_claim(view.id, is_met);
         }
+    }
+
+    pub fn set_disk(&mut self, disk: Disk, frames: Frames) {
+        (self.disk, self.disk_news_at, self.claimed) = (disk, Duration::ZERO, ViewId(0));
+        match disk {
+            Disk::Sound => self.engine.set_spill_room(frames.spill_pages(self.member.id)),
+            Disk::Full | Disk::Failed => self.engine.set_spill_room(0),
+            Disk::Hung => {}
+        }
+    }
+
+    /// Tells the log whether its disk is bad, until the log agrees.
+    pub fn report_disk(&mut self, now: Duration) {
+        if now < self.disk_news_at {
+            return;
+        }
+        self.disk_news_at = now + 5 * LOOK_AGAIN;
+        let (ruling, id, is_bad) = (self.engine.ruling(), self.member.id, self.disk != Disk::Sound);
+        if ruling.bad_disks.contains(&id) != is_bad {
+            self.engine.report_disk(
+                ruling.view,
+                id,
+                if is_bad { DiskNews::Failed } else { DiskNews::Mended },
+            );
+        }
+    }
+
+    fn takes_no_writes(&self) -> bool {
+        matches!(self.disk, Disk::Failed | Disk::Hung)
     }
 
     /// The guest has no disk, so a new replica is sealed at once.

@@ -60,6 +60,8 @@ pub enum Faults {
     SecondParity,
     /// Two nodes of a guest with a second parity crash. The seed counts through every pair, and every timing.
     Pairs,
+    /// As many nodes crash together as `survives` says, beside full, failed and hung disks, joins and drains.
+    Promised,
 }
 
 impl Faults {
@@ -187,6 +189,7 @@ impl Scenario {
         let (nodes, protect, seconds) = match faults {
             Faults::Network => (rng.random_range(1..=6), rng.random(), 1),
             Faults::SecondParity => (rng.random_range(3..=8), true, rng.random_range(2..=8)),
+            Faults::Promised => (rng.random_range(4..=8), true, rng.random_range(2..=6)),
             Faults::Pairs => (Pair::of(seed).nodes, true, 4),
             Faults::All | Faults::Late | Faults::InRepair | Faults::Survivable => {
                 (rng.random_range(3..=6), true, rng.random_range(2..=8))
@@ -215,6 +218,7 @@ impl Scenario {
                     Tolerance { evict_after_s: seed.is_multiple_of(2).then_some(3), ..two_losses }
                 }
                 Faults::Pairs => Tolerance { evict_after_s: Pair::of(seed).evict_after_s(), ..two_losses },
+                Faults::Promised if !seed.is_multiple_of(5) => two_losses,
                 _ => Tolerance::ONE_LOSS,
             },
         };

@@ -19,7 +19,7 @@ use crate::network::{Network, Packet};
 use crate::node::{Effect, Node, Skew};
 use crate::operator::Standstill;
 use crate::replay::Replayer;
-use crate::scenario::{Cores, Frames, Scenario, Setup};
+use crate::scenario::{Cores, Faults, Frames, Scenario, Setup};
 use crate::{Coverage, Report, Violation, ensure};
 
 /// How long after its last fault a guest may go without finishing. The slowest network needs most of it.
@@ -205,6 +205,7 @@ impl World {
         let first = if has_poller { node.engine.work_for_boosted(first) } else { node.engine.work(first) };
         let worked = [first, node.engine.work(second)] != [Worked::No; 2];
         node.seal_replicas();
+        node.report_disk(self.now);
         node.claim_room(self.scenario.setup.frames);
         let alarm = node.clock.world_time(node.engine.handle_time());
         let next = if worked || node.engine.has_work() { self.now } else { alarm.max(self.now) };
@@ -319,8 +320,9 @@ impl World {
             return Ok(());
         };
         view.check().map_err(|flaw| Violation(format!("view {}: {flaw}", view.id)))?;
-        // A view may have one replica only where disks are bad, and none is here.
-        if view.shape.protect && view.members.len() > 1 && view.replicas.len() < 2 {
+        // A view may have one replica only where disks are bad.
+        let has_sound_disks = self.scenario.setup.faults != Faults::Promised;
+        if has_sound_disks && view.shape.protect && view.members.len() > 1 && view.replicas.len() < 2 {
             return Err(Violation(format!("view {}: the disks have one replica", view.id)));
         }
         if view.id == self.view.id.next() {

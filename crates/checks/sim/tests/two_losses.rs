@@ -5,7 +5,10 @@ use std::ops::Range;
 use spanvm_sim::{Cores, Coverage, Faults, Frames, PAIR_SEEDS, Setup, Work, run};
 
 fn run_all(seeds: Range<u64>, faults: Faults, frames: Frames) -> Coverage {
-    let setup = Setup { faults, work: Work::Mixed, cores: Cores::Many, frames };
+    run_setup(seeds, Setup { faults, work: Work::Mixed, cores: Cores::Many, frames })
+}
+
+fn run_setup(seeds: Range<u64>, setup: Setup) -> Coverage {
     let mut coverage = Coverage::default();
     for report in seeds.map(|seed| run(seed, setup)) {
         assert!(report.violation.is_none(), "{setup:?}\n{report}");
@@ -52,8 +55,44 @@ fn every_pair_of_nodes_is_lost_with_the_second_parity_on_disk() {
 
 #[test]
 fn parity_that_a_disk_has_lost_is_never_relied_on() {
-    let coverage = run_all(0..150, Faults::SecondParity, Frames::FickleLogs);
+    let coverage = run_all(0..200, Faults::SecondParity, Frames::FickleLogs);
     assert!(coverage.frozen_for_good == 0 && coverage.lost_logs > 20 && coverage.failed_claims > 0);
+}
+
+#[test]
+fn two_parities_hold_with_few_frames() {
+    let coverage = run_all(0..40, Faults::SecondParity, Frames::Few);
+    assert!(coverage.frozen_for_good == 0 && coverage.evictions > 1000 && coverage.rebuilds > 5);
+}
+
+#[test]
+fn two_parities_hold_for_a_guest_that_clears_memory() {
+    let setup =
+        Setup { faults: Faults::Promised, work: Work::Clearing, cores: Cores::Many, frames: Frames::Logged };
+    let coverage = run_setup(0..40, setup);
+    assert!(coverage.skipped_clears > 100 && coverage.double_rebuilds > 2);
+}
+
+fn lose_what_is_promised(frames: Frames) -> Coverage {
+    let coverage = run_all(0..80, Faults::Promised, frames);
+    assert!(coverage.lost_pairs > 20 && coverage.losses_beside_bad_disks > 20 && coverage.failed_claims > 0);
+    coverage
+}
+
+#[test]
+fn guest_survives_as_many_losses_as_status_says() {
+    assert_eq!(lose_what_is_promised(Frames::FickleDisk).frozen_for_good, 0);
+}
+
+#[test]
+fn guest_survives_as_many_losses_as_status_says_with_the_second_parity_on_disk() {
+    lose_what_is_promised(Frames::FickleLogs);
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/parity-given-up-beside-a-loss.md"]
+fn no_parity_is_given_up_between_a_loss_and_its_failover() {
+    assert_eq!(run_all(0..400, Faults::Promised, Frames::FickleLogs).frozen_for_good, 0);
 }
 
 /// A release build has no planted bugs.
