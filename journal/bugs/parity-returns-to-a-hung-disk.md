@@ -9,5 +9,5 @@ In two runs of the twelfth the longest wait was 3.4 s.
 
 **Test.** `tests/defects/stalls/parity-returns-to-a-hung-disk`. It fails on a broken promise, or if the parity is given up more than ten times.
 
-**Its script is open again,** for another cause. In one run of two, 71 lines and answers left in 7.3 s without protection, after two nodes had lost power just after the hang. That was not traced.
-It may be the gate that [opens where new parity has no room](stdout-on-two-nodes.md), after a claim that came late.
+**Its script once failed for another cause.** 71 lines and answers left in 7.3 s without protection, after two nodes had lost power just after the hang. That run was not reproduced.
+From reading, the gate had two ways to open on the three nodes that were left: a late claim, or two disks that were called bad. [Both are closed](gate-opens-without-room.md).

@@ -151,3 +151,16 @@ fn as_many_nodes_as_the_status_says_can_die_at_any_moment() {
     }
     assert!(deaths[1] > 10 && deaths[2] > 10, "{deaths:?}");
 }
+
+#[test]
+fn full_disk_keeps_its_replica_while_the_nodes_of_the_other_two_are_dead() {
+    let mut world = two_parities(5, 0);
+    let status = world.status(world.members()[0]);
+    let leader = status.leader.unwrap();
+    let dead = Vec::from_iter(status.replicas.iter().map(|it| it.node).filter(|&node| node != leader));
+    assert_eq!(dead.len(), 2);
+    dead.iter().for_each(|&node| world.crash(node));
+    world.set_disk(leader, true);
+    world.run_until(secs(5), |world| world.status(leader).bad_disks == [leader]);
+    evict(&mut world, &dead);
+}
