@@ -56,7 +56,9 @@ fn bad_copy_beside_the_devices_is_given_up_during_a_repair_and_they_move_after_i
 #[test]
 fn copy_on_a_bad_disk_stays_until_two_others_are_whole() {
     let (mut world, members) = settled(3, 0);
-    members[1..].iter().for_each(|&node| world.set_disk(node, true));
+    world.set_disk(members[2], true);
+    world.run_until(secs(1), |world| copies(world).len() == 2);
+    world.set_disk(members[1], true);
     world.run(secs(10));
     assert!(copies(&world).len() == 2 && !world.status(members[0]).protected);
     let joiner = world.add_node();

@@ -1,0 +1,13 @@
+# A second eviction among four nodes stops the log
+
+**This bug is open.**
+
+**Who found it.** The simulator's `--faults second-parity --frames few --seed 32`.
+
+**How it showed.** One node was paused, a second was to be drained, and a third was cut off. The first and third were evicted with no commit between, and the other two never committed again.
+
+**Cause.** Not traced. The second eviction may leave the log's voters without a majority.
+
+**Fix.** None was tried.
+
+**Test.** `two_parities_hold_with_few_frames` in the simulator, which is ignored.
