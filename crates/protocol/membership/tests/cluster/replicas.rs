@@ -56,7 +56,9 @@ fn bad_copy_beside_the_devices_is_given_up_during_a_repair_and_they_move_after_i
 #[test]
 fn copy_on_a_bad_disk_stays_until_two_others_are_whole() {
     let (mut world, members) = settled(3, 0);
-    members[1..].iter().for_each(|&node| world.set_disk(node, true));
+    world.set_disk(members[2], true);
+    world.run_until(secs(1), |world| copies(world).len() == 2);
+    world.set_disk(members[1], true);
     world.run(secs(10));
     assert!(copies(&world).len() == 2 && !world.status(members[0]).protected);
     let joiner = world.add_node();
@@ -98,14 +100,15 @@ fn output_waits_while_a_loss_and_a_bad_disk_leave_one_good_copy() {
 }
 
 #[test]
-fn output_does_not_wait_for_a_copy_that_no_disk_can_take() {
+fn output_waits_for_a_copy_that_no_disk_can_take_until_one_is_mended() {
     let (mut world, members) = settled(4, 0);
+    let state =
+        |world: &World| (world.status(members[0]).survives, world.nodes[&members[0]].membership.gate());
     members[1..].iter().for_each(|&node| world.set_disk(node, true));
     world.run(secs(20));
-    assert_eq!(
-        (world.status(members[0]).survives, world.nodes[&members[0]].membership.gate()),
-        (0, Gate::Open)
-    );
+    assert_eq!(state(&world), (0, Gate::AwaitsDisk));
+    world.set_disk(members[1], false);
+    world.run_until(secs(90), |world| state(world) == (1, Gate::Open));
 }
 
 #[test]
