@@ -37,7 +37,12 @@ On two cores of a busy machine, `true` in an image of 115 MB, 40 compressed, too
 
 `open-container` stays in the image, beside the programs that it needs. The runner keeps `whiteouts.c`, since stored images of format 2 call it.
 
-## Not done
+## QEMU's defaults
 
-The emulated CPU is still a variable that `env -i` drops, and an unlimited stack is still small. A launcher before QEMU could set both. It could get QEMU's file in any root through a second
-binfmt_misc entry with the flag `O`, but every x86-64 process would then have the launcher's name in `ps`. A QEMU that is built from source would mend these and [the limits](bugs/x86-limits-ignored.md) together.
+The emulated CPU was a variable that `env -i` dropped, and an unlimited stack was small. binfmt_misc passes no options.
+
+| Option | |
+|---|---|
+| A launcher before QEMU | It could get QEMU's file in any root through a second binfmt_misc entry, but every x86-64 process would have the launcher's name in `ps`. Not built. |
+| A QEMU that is built from source | It would mend [the limits](bugs/x86-limits-ignored.md) too, but in no stored image, and `image build` would need a cross compiler. Not built. |
+| A prologue in QEMU's own file | Chosen. The runner adds it as one more ELF segment when it unpacks QEMU. It puts options before the kernel's arguments, so the program's variables and name stay its own. |

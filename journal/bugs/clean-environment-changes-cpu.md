@@ -1,11 +1,13 @@
 # A clean environment changes the emulated CPU
 
-**This bug is open.** A separate review of real pipelines, tried as a new user would, found it.
+**Found by** a separate review of real pipelines, tried as a new user would,.
 
 **How it showed.** Under `env -i`, an x86-64 program saw AVX2.
 
 **Cause.** The Westmere is only a variable that the program must inherit.
 
-**Fix.** None was tried. [Two ways](../one-root.md#not-done) were weighed.
+**Fix.** QEMU gets [a prologue](../one-root.md#qemus-defaults), which asks for a Westmere unless `QEMU_CPU` is set.
 
-**Test.** `tests/defects/programs/clean-environment-changes-cpu`, an expected failure.
+**Cost.** None.
+
+**Test.** `tests/defects/programs/clean-environment-changes-cpu`, and `emulators-defaults-hold-in-a-container` beside it.

@@ -1,11 +1,13 @@
 # An unlimited stack is small for x86-64 programs
 
-**This bug is open.** A separate review of real pipelines, tried as a new user would, found it.
+**Found by** a separate review of real pipelines, tried as a new user would,.
 
 **How it showed.** One that needed 50 MB died of SIGSEGV.
 
-**Cause.** From reading: QEMU takes no limit for its default.
+**Cause.** QEMU takes no limit for its default.
 
-**Fix.** None was tried. [Two ways](../one-root.md#not-done) were weighed.
+**Fix.** With no limit, [QEMU's prologue](../one-root.md#qemus-defaults) asks for seven eighths of the guest's memory, or an eighth of any limit on the address space or the data.
 
-**Test.** `tests/defects/programs/unlimited-stack-is-small`, an expected failure.
+**Cost.** None. Only the pages that are used take memory.
+
+**Test.** `tests/defects/programs/unlimited-stack-is-small`, and `emulators-defaults-hold-in-a-container` beside it.

@@ -178,8 +178,10 @@ void start_command(const struct request *request) {
     signal(SIGPIPE, SIG_IGN);
     if ((command = fork()) < 0)
         fail("start", arguments[0]);
-    if (command == 0)
+    if (command == 0) {
+        note_command();
         become_command(arguments, standard);
+    }
     for (int fd = 0; fd < 3; fd++)
         close(standard[fd]);
     sem_init(&stopped, false, 0);

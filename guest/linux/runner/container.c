@@ -79,9 +79,11 @@ _Noreturn void run_in_container(char **arguments) {
     // The command would not see it mounted later, when the emulator is first needed.
     require(run_tool((char *[]){"/usr/lib/spanvm/describe-x86-64", NULL}, -1), "/proc/cpuinfo");
     char *overlay = access(root, W_OK) != 0 ? name_overlay(root) : NULL;
+    int guests = open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC);
     require(unshare(CLONE_NEWNS) == 0 && mount(NULL, "/", NULL, MS_REC | MS_PRIVATE, NULL) == 0, "the mounts");
     if (overlay)
         root = open_read_only(root, overlay);
+    hold_commands_mounts(guests, root);
     enter_root(root, source, start);
     take_images_variables(root, variables);
     if (getenv("HOME"))

@@ -9,7 +9,11 @@ _Noreturn void refuse(const char *reason);
 __attribute__((format(printf, 1, 2))) char *format(const char *pattern, ...);
 int lock_folder(const char *path);
 
+// container_command.c
+void hold_commands_mounts(int guests, const char *root);
+
 // container_links.c
+bool was_shown(const char *path);
 void note_binding(const char *path);
 void note_start(const char *path);
 void note_containers_folder(const char *folder);

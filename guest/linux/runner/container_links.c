@@ -68,6 +68,16 @@ void note_containers_folder(const char *folder) {
     add_note(format(FOLDER_NOTE "%s", (uintmax_t)status.st_dev, (uintmax_t)status.st_ino, folder));
 }
 
+// Whether some command has had the guest's file at this path.
+bool was_shown(const char *path) {
+    if (!has_notes())
+        fail("read", ENTERED);
+    for (char *note = NULL; (note = argz_next(notes, notes_bytes, note));)
+        if ((*note == '/' || *note == '.') && path_below(note + (*note == '.'), path))
+            return true;
+    return false;
+}
+
 // A folder that is gone may have had it.
 static bool may_have(const char *note, const char *path) {
     struct open_how how = {.flags = O_PATH | O_NOFOLLOW | O_CLOEXEC, .resolve = RESOLVE_IN_ROOT | RESOLVE_NO_SYMLINKS};

@@ -89,10 +89,10 @@ void sync_data_disks(void) {
 bool are_disks_held_up(struct disk_watch *watch) {
     uint64_t finished = 0, under_way = 0;
     for (const char *const *path = (const char *[]){"/sys/block/vda/stat", "/sys/block/vdb/stat", NULL}; *path; path++) {
-        uintmax_t writes, requests;
+        uintmax_t writes, requests, discards;
         FILE *counts = fopen(*path, "re");
-        if (counts && fscanf(counts, "%*u %*u %*u %*u %ju %*u %*u %*u %ju", &writes, &requests) == 2)
-            finished += writes, under_way += requests;
+        if (counts && fscanf(counts, "%*u %*u %*u %*u %ju %*u %*u %*u %ju %*u %*u %ju", &writes, &requests, &discards) == 3)
+            finished += writes + discards, under_way += requests;
         if (counts)
             fclose(counts);
     }

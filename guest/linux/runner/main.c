@@ -113,6 +113,7 @@ static void run_job(void) {
     pthread_t obeying = start_thread(obey_host, NULL);
     int status = finish_command(&request, request.wants_results || has_data_disks);
 
+    adopt_commands_mounts();
     hand_over(request.wants_results, status);
     finish_output();
     send_record((struct header){.kind = EXIT, .mode = status, .number = end_counting_input()}, "", "");
@@ -155,6 +156,8 @@ int main(int count, char **arguments) {
         return lock_standard_input();
     else if (count == 3 && strcmp(arguments[1], "whiteouts") == 0)
         return convert_whiteouts(arguments[2]);
+    else if (count == 3 && strcmp(arguments[1], "prologue") == 0)
+        return add_prologue(arguments[2]);
     else if (count == 2 && strcmp(arguments[1], "variables") == 0)
         return report_variables();
     else if (getpid() == 1)

@@ -43,7 +43,7 @@ struct unsent {
     uint64_t bytes, open_bytes, ends;
 };
 
-// How many writes the disks had finished, and when they were last seen to move or to be idle.
+// How many writes and discards the disks had finished, and when they were last seen to move or to be idle.
 struct disk_watch {
     uint64_t finished, moved_ms;
 };
@@ -131,6 +131,13 @@ void finish_output(void);
 void hand_over_foreign_programs(void);
 _Noreturn void run_foreign(const char *path, char **arguments);
 int lock_standard_input(void);
+
+// emulator.c
+int add_prologue(const char *path);
+
+// container_command.c
+void note_command(void);
+void adopt_commands_mounts(void);
 
 // container.c
 _Noreturn void run_in_container(char **arguments);
