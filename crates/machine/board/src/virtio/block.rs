@@ -24,8 +24,6 @@ const ZERO_RANGE_BYTES: usize = 16;
 const MAX_SEGMENTS: u32 = 128;
 const MAX_SEGMENT_BYTES: u32 = 32 << 10;
 const MAX_REQUEST_BYTES: u32 = MAX_SEGMENTS * MAX_SEGMENT_BYTES;
-/// A discard is a hint, and a shorter one is not worth the commit that it would wait for.
-const LEAST_DISCARD_BYTES: u32 = 256 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Block {
@@ -113,10 +111,7 @@ impl Block {
             VIRTIO_BLK_T_WRITE_ZEROES => {
                 self.decode_zero_range(&request, VIRTIO_BLK_WRITE_ZEROES_FLAG_UNMAP)?
             }
-            VIRTIO_BLK_T_DISCARD => match self.decode_zero_range(&request, 0)? {
-                DiskOp::Zero { len: ..LEAST_DISCARD_BYTES, .. } => return Ok(Action::Answer(Vec::new())),
-                zero => zero,
-            },
+            VIRTIO_BLK_T_DISCARD => self.decode_zero_range(&request, 0)?,
             VIRTIO_BLK_T_FLUSH => DiskOp::Flush,
             VIRTIO_BLK_T_GET_ID => {
                 return Ok(Action::Answer(self.serial.iter().copied().take(room as usize).collect()));

@@ -195,12 +195,11 @@ fn resets_cannot_pile_up_requests() {
 }
 
 #[test]
-fn discard_makes_a_hole_unless_it_is_short() {
+fn discard_makes_a_hole_even_if_it_is_short() {
     let mut rig = Rig::new(1);
     let [mut ring] = start(&mut rig, ROOT_DISK, [0]);
     ring.send(&mut rig, &[&header(DISCARD, 0), &header(8, 8)], &[1]);
-    assert_eq!(ring.reap(&mut rig).unwrap().bytes, [OK]);
     ring.send(&mut rig, &[&header(DISCARD, 0), &header(8, 1024)], &[1]);
-    let op = DiskOp::Zero { offset: 4096, len: 512 << 10 };
-    assert_eq!(pending(&rig), [DiskRequest { id: 0, disk: 0, op }]);
+    let hole = |id, len| DiskRequest { id, disk: 0, op: DiskOp::Zero { offset: 4096, len } };
+    assert_eq!(pending(&rig), [hole(0, 4096), hole(1, 512 << 10)]);
 }
