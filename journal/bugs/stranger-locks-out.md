@@ -1,11 +1,13 @@
 # Another user's lock on `--out` hangs a run
 
-**This bug is open.** A separate review of outside formats and the guards found it.
+**Found by** a separate review of outside formats and the guards.
 
 **How it showed.** It waited even through SIGTERM.
 
-**Cause.** From reading: the client locks the folder itself, which anyone who can read it can do too.
+**Cause.** The client locks the folder itself, which anyone who can read it can do too.
 
-**Fix.** None was tried. The lock needs a file that only its writers can open.
+**Fix.** The lock is on `.spanvm-lock-UID` in that folder, which only its user can open, and which is there only while results arrive. A file of that name that is another's is not used.
 
-**Test.** `tests/defects/security/stranger-locks-out`, an expected failure.
+**Cost.** Two users' jobs no longer take turns in one folder. Each result is still checked against its digest.
+
+**Test.** `tests/defects/security/stranger-locks-out`.

@@ -408,7 +408,8 @@ impl Job {
         let mut used = 0;
         while let Some(record) = Record::decode(&unsettled[used..])? {
             used += record.encoded_bytes();
-            self.handle_record(&record, unsettled.len() - used)?;
+            self.handle_record(&record, unsettled.len() - used)
+                .inspect_err(|_| self.results().into_iter().for_each(Results::unlock))?;
         }
         unsettled.drain(..used);
         Ok(())

@@ -16,6 +16,7 @@ mod error;
 mod ext4;
 mod file_time;
 mod file_version;
+mod folder_lock;
 mod inputs;
 mod job;
 mod links;

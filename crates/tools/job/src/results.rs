@@ -14,7 +14,7 @@
 //! read once more when it is closed, and must have the guest's digest.
 
 use std::ffi::{OsStr, OsString};
-use std::fs::{File, TryLockError};
+use std::fs::File;
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -33,6 +33,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::file_time::FileTime;
+use crate::folder_lock::FolderLock;
 use crate::links::Exits;
 use crate::record::{self, Kind, Record};
 use crate::reserved::Reserved;
@@ -43,7 +44,7 @@ pub const RESULTS_PATH: &str = "/job/out";
 /// What is added to the name of a result that cannot have its own.
 const DIVERTED: &str = ".from-guest";
 /// How the name of every draft and scratch file of spanvm's begins.
-const OWN_PREFIX: &str = ".spanvm-";
+pub(crate) const OWN_PREFIX: &str = ".spanvm-";
 const DRAFT_GONE: &str = "what was written to it is gone, and `spanvm cp` fetches it again";
 
 /// A guest can make any number of links that are left out.
@@ -52,7 +53,7 @@ const MOST_REMARKS: usize = 1000;
 const MOMENT: Duration = Duration::from_secs(3);
 
 /// `NONBLOCK`, so that a named pipe in the way is an error and not a hang.
-const CAREFULLY: OFlags = OFlags::NOFOLLOW.union(OFlags::NONBLOCK).union(OFlags::CLOEXEC);
+pub(crate) const CAREFULLY: OFlags = OFlags::NOFOLLOW.union(OFlags::NONBLOCK).union(OFlags::CLOEXEC);
 
 /// Where some of the guest's files are to go. Its paths are absolute.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,6 +73,9 @@ pub struct Results {
     folder: File,
     /// The rights that a new file can get there.
     allowed: u32,
+    /// Who owns a new file there.
+    owner: u32,
+    held: Mutex<Option<FolderLock>>,
     reserved: Reserved,
     /// Whether the folder is an input or lies in one, whose files cannot be told from an earlier run's results.
     is_in_an_input: bool,
@@ -114,12 +118,11 @@ impl Results {
             let probe = Entry { parent: folder, leaf: format!("{OWN_PREFIX}{}", std::process::id()).into() };
             probe.begin_draft()?;
             let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | CAREFULLY;
-            let allowed =
-                fstat(openat(&probe.parent, probe.draft(), flags, Mode::from_raw_mode(0o777))?)?.st_mode;
+            let made = fstat(openat(&probe.parent, probe.draft(), flags, Mode::from_raw_mode(0o777))?)?;
             probe.remove_draft()?;
-            Ok((open_folder(&probe.parent, ".".as_ref())?, allowed))
+            Ok((open_folder(&probe.parent, ".".as_ref())?, made))
         };
-        let (folder, allowed) = open().map_err(JobError::output(path))?;
+        let (folder, made) = open().map_err(JobError::output(path))?;
         let mut reserved = Reserved::default();
         // The user will look for the results by this path.
         reserved.add_links_to(destination.given.as_ref()).map_err(JobError::output(path))?;
@@ -132,7 +135,9 @@ impl Results {
             origin,
             path: path.to_owned(),
             folder,
-            allowed,
+            allowed: made.st_mode,
+            owner: made.st_uid,
+            held: Mutex::default(),
             reserved,
             is_in_an_input,
             exits,
@@ -146,11 +151,16 @@ impl Results {
         &self.path
     }
 
-    /// Waits until no other job's client writes here, and keeps them out. One that has been displaced may still have records to
-    /// apply, to the very drafts that its successor is writing. On a file system that has no locks, this does nothing.
+    /// Waits until no other client of this user's writes here, and keeps them out. One that has been displaced may still have records to
+    /// apply, to the very drafts that its successor is writing. Where no lock can be had, the digests alone guard the results.
     pub(crate) fn lock(&self) {
         let mut explain_at = Some(Instant::now() + MOMENT);
-        while let Err(TryLockError::WouldBlock) = self.folder.try_lock() {
+        let mut held = self.held.lock();
+        while held.is_none() {
+            if let Some(outcome) = FolderLock::try_take(&self.folder, self.owner).transpose() {
+                *held = outcome.ok();
+                return;
+            }
             if explain_at.take_if(|&mut time| Instant::now() > time).is_some() {
                 self.remarks.lock().push(Remark::FolderBusy { path: self.path.clone() });
             }
@@ -159,8 +169,7 @@ impl Results {
     }
 
     pub(crate) fn unlock(&self) {
-        // It ends with the process anyway.
-        let _ = self.folder.unlock();
+        *self.held.lock() = None;
     }
 
     /// Carries out a record about a file, a folder or a link. Any other is an error.

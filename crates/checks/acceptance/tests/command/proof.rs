@@ -212,7 +212,8 @@ fn run_that_never_commits_is_called_off_and_leaves_its_folder_and_nodes_free() {
 fn results_wait_while_another_client_writes_in_their_folder() {
     let sandbox = Sandbox::new();
     std::fs::create_dir(sandbox.path("result")).unwrap();
-    let other = std::fs::File::open(sandbox.path("result")).unwrap();
+    let user = std::os::unix::fs::MetadataExt::uid(&sandbox.path("result").metadata().unwrap());
+    let other = std::fs::File::create(sandbox.path(&format!("result/.spanvm-lock-{user}"))).unwrap();
     other.lock().unwrap();
     let run = start(&sandbox, "--out result", "echo 42 >out/answer; echo ready");
     let has_come = || sandbox.path("result/answer").exists();
