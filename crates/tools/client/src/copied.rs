@@ -8,6 +8,7 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 use spanvm_control::folder::{load_json, save_json_durably};
@@ -56,7 +57,14 @@ pub(crate) fn check(streams: &Path, run: RunId) -> io::Result<()> {
 }
 
 pub(crate) fn put_in_doubt(record: &Path) -> io::Result<()> {
-    File::create(beside(record, ".doubt")).and_then(|_| sync_folder_of(record))
+    let mark = File::create(beside(record, ".doubt"))?;
+    // A file server has a clock of its own, and may let nobody set a time.
+    let _ = mark.set_modified(SystemTime::now());
+    sync_folder_of(record)
+}
+
+pub(crate) fn in_doubt_since(record: &Path) -> io::Result<Option<SystemTime>> {
+    is_in_doubt(record)?.then(|| beside(record, ".doubt").metadata()?.modified()).transpose()
 }
 
 pub(crate) fn is_in_doubt(record: &Path) -> io::Result<bool> {

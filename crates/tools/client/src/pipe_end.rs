@@ -5,19 +5,19 @@
 //!
 //! So the closing of a pipe, on either side, reaches the job only once the client has outlived it by [`SHUTDOWN_SKEW`], and
 //! never ahead of a signal. If a signal or a suspension comes within [`DOUBT`] of the closing of stdin, no later client takes that
-//! for the end of the input unless the user says so. Nor does it if the pipe was still open then, and has closed unwatched.
+//! for the end of the input unless the user says so. Nor does it if the pipe was still open then, and has closed unwatched or within that time.
 
 use std::io;
 use std::sync::{Arc, OnceLock};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use spanvm_control::SHUTDOWN_SKEW;
 
 /// The longest time between two signals that are taken to have one cause.
-const DOUBT: Duration = SHUTDOWN_SKEW.saturating_mul(5);
+pub(crate) const DOUBT: Duration = SHUTDOWN_SKEW.saturating_mul(5);
 
 /// Whatever writes to this process's stdin.
 #[derive(Clone)]
@@ -44,6 +44,11 @@ impl Writer {
     /// Whether whatever ends this process now may have ended the writer too.
     pub fn may_have_died(&self) -> bool {
         self.closed_for().is_some_and(|time| time < DOUBT)
+    }
+
+    /// Whether whatever ended an earlier client, at `signalled`, may have ended the writer too.
+    pub fn may_have_died_with(&self, signalled: SystemTime) -> bool {
+        self.closed_for().is_none_or(|time| signalled.elapsed().unwrap_or_default() < time + DOUBT)
     }
 
     pub fn has_closed() -> bool {

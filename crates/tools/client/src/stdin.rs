@@ -10,6 +10,7 @@ use std::io::{self, IsTerminal, Seek, SeekFrom};
 use std::os::fd::AsFd;
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{FsWord, fstatfs};
@@ -21,7 +22,7 @@ use spanvm_control::folder::{load_json, save_json_durably};
 use spanvm_job::{Job, JobError, if_present, wait_for_turn_at_terminal};
 
 use crate::outlet::this_boot;
-use crate::pipe_end::Writer;
+use crate::pipe_end::{DOUBT, Writer};
 use crate::{Error, StateFolder, copied, stdin_version};
 
 /// The file system of the pipes that have no name, from statfs(2).
@@ -77,6 +78,8 @@ pub(crate) struct Stdin {
     /// Whether it takes the place of a pipe that gave nothing. It counts only once it has a byte, since its mere end could cut the input.
     is_on_trial: bool,
     other: OtherStdin,
+    /// When the last client was signalled, if the writer of this pipe may yet die of the same cause.
+    pub signalled: Option<SystemTime>,
 }
 
 /// Fails if the job cannot go on with this stdin. It changes nothing.
@@ -97,7 +100,7 @@ pub(crate) fn check(state: &StateFolder, job: &Job, other: OtherStdin) -> Result
         // What a newer client has read from the pipe is lost with the newer folder.
         _ if is_copy && matches!(source, Source::Pipe { .. }) => String::new(),
         Some(last) if taken == 0 && last.source.can_give_way_to(source) => return Ok(()),
-        _ if may_be_cut || Writer::has_closed() && is_writer_in_doubt(state)? => String::new(),
+        _ if may_be_cut || Writer::has_closed() && writer_in_doubt_since(state)?.is_some() => String::new(),
         Some(last)
             if last.source == Source::Empty
                 || last.source.is_continued_by(source) && is_unchanged(state, source)? =>
@@ -131,8 +134,9 @@ pub(crate) fn doubt_writer(state: &StateFolder) -> Result<(), Error> {
     copied::put_in_doubt(&writer_path(state)).map_err(Error::file("write in", &state.streams()))
 }
 
-fn is_writer_in_doubt(state: &StateFolder) -> Result<bool, Error> {
-    copied::is_in_doubt(&writer_path(state)).map_err(Error::file("read", &state.streams()))
+/// When a client last left this pipe open behind a signal, if its writer has not been seen to outlive that.
+fn writer_in_doubt_since(state: &StateFolder) -> Result<Option<SystemTime>, Error> {
+    copied::in_doubt_since(&writer_path(state)).map_err(Error::file("read", &state.streams()))
 }
 
 pub(crate) fn is_end_in_doubt(state: &StateFolder) -> Result<bool, Error> {
@@ -152,7 +156,6 @@ impl Stdin {
         typed: u64,
         other: OtherStdin,
     ) -> Result<Option<Self>, Error> {
-        copied::end_doubt(&writer_path(state)).map_err(Error::file("write in", &state.streams()))?;
         let end_path = end_path(state);
         if other == OtherStdin::Take {
             copied::end_doubt(&end_path).map_err(Error::file("write in", &state.streams()))?;
@@ -168,6 +171,12 @@ impl Stdin {
             same => same,
         };
         let is_same = same.is_some();
+        let signalled = writer_in_doubt_since(state)?.filter(|time| {
+            is_same && other == OtherStdin::Refuse && time.elapsed().unwrap_or_default() < DOUBT
+        });
+        if signalled.is_none() {
+            copied::end_doubt(&writer_path(state)).map_err(Error::file("write in", &state.streams()))?;
+        }
         let record = match same {
             Some(record) => record,
             None => {
@@ -181,7 +190,8 @@ impl Stdin {
             }
         };
         let other = if job.is_some() { other } else { OtherStdin::Take };
-        let stdin = Self { path: record_path(state), end_path, file, record, is_same, is_on_trial, other };
+        let stdin =
+            Self { path: record_path(state), end_path, file, record, is_same, is_on_trial, other, signalled };
         match (job, source) {
             _ if is_on_trial => {}
             _ if !is_same => stdin.save()?,

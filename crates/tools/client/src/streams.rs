@@ -38,6 +38,7 @@ use crate::watch::progress::{self, Step};
 use crate::{Error, StateFolder, copied, detach, read_ahead, say};
 
 const INTERVAL: Duration = Duration::from_millis(50);
+const DIED_WITH_CLIENT: &str = "its writer may have died of the last client's signal, so ";
 
 /// Some of a stream's output, with its offset.
 type Piece = (u64, Vec<u8>);
@@ -249,6 +250,7 @@ impl Streams {
     }
 
     fn read_job_stdin(&self, job: &Job, stdin: Stdin) -> Result<(), Error> {
+        let signalled = stdin.signalled;
         let committed = self.earlier_input.wait()[StreamId::Stdio.index()];
         let position = read_ahead::hold_position();
         let Some(taken) = job.unfinished_stdin() else { return Ok(()) };
@@ -263,8 +265,14 @@ impl Streams {
         };
         job.siphon_stdin(io::stdin().as_fd(), on_input)?;
         drop(position);
-        let hold = self.writer.get().expect("stdin has been claimed").rest_of(SHUTDOWN_SKEW);
-        if job.unfinished_stdin().is_some() && self.outlive_pipe(hold).is_ok() {
+        let writer = self.writer.get().expect("stdin has been claimed");
+        let Some(taken) = job.unfinished_stdin() else { return Ok(()) };
+        if self.outlive_pipe(writer.rest_of(SHUTDOWN_SKEW)).is_ok() {
+            if signalled.is_some_and(|time| writer.may_have_died_with(time))
+                && job.unfinished_stdin().is_some()
+            {
+                return Err(Error::OtherStdin { taken, advice: DIED_WITH_CLIENT.into() });
+            }
             job.close_stdin()?;
             on_input();
         }
