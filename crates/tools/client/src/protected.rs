@@ -1,4 +1,4 @@
-//! The one list of the host's paths that a guest must leave alone, for `--out`, `cp`, `--in` and `--share` alike.
+//! The list of the host's paths that a guest must leave alone, for `--out`, `cp`, `--in` and `--share` alike.
 //!
 //! A path is *reserved* if this command or a later one relies on it, or if it was given to the guest to read: no result
 //! takes its place. A *secret* is reserved, and is not shown to the guest either.

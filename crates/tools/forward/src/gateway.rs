@@ -18,6 +18,7 @@ use smoltcp::socket::tcp::{Socket, State};
 use smoltcp::wire::{EthernetAddress, IpCidr};
 use socket2::Socket as HostSocket;
 
+use crate::callers::Callers;
 use crate::clock::Clock;
 use crate::connection::{self, Connection};
 use crate::recovery::Recovery;
@@ -41,6 +42,7 @@ const FAREWELL: Duration = Duration::from_secs(2);
 
 pub struct Port {
     pub listener: TcpListener,
+    pub callers: Callers,
     pub forward: Forward,
     pub may_accept: bool,
 }
@@ -182,22 +184,30 @@ impl Gateway {
     fn accept(&mut self) {
         for index in 0..self.ports.len() {
             while self.ports[index].may_accept && self.connections.len() < self.max_connections {
-                let Port { listener, forward: Forward { guest_port, .. }, .. } = &self.ports[index];
-                let guest_port = *guest_port;
-                let host = listener.accept().map(|(host, _)| HostSocket::from(OwnedFd::from(host)));
-                match host
-                    .and_then(|host| connection::prepare(&host).and_then(|()| self.open(host, guest_port)))
-                {
+                match self.accept_at(index) {
                     Ok(()) => {}
                     Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                         self.ports[index].may_accept = false
                     }
                     Err(error) => {
-                        tracing::debug!(%error, guest_port, "cannot forward a connection");
+                        tracing::debug!(%error, "cannot forward a connection");
                         break;
                     }
                 }
             }
+        }
+    }
+
+    /// Another user's connection is reset.
+    fn accept_at(&mut self, index: usize) -> io::Result<()> {
+        let Port { listener, callers, forward, .. } = &self.ports[index];
+        let (host, caller) = listener.accept()?;
+        let host = HostSocket::from(OwnedFd::from(host));
+        connection::prepare(&host)?;
+        if callers.is_stranger(caller, forward.host_port)? {
+            Ok(())
+        } else {
+            self.open(host, forward.guest_port)
         }
     }
 

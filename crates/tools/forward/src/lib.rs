@@ -9,6 +9,7 @@
 //! The guest cannot open a connection to the host, or to anywhere else.
 
 mod backlog;
+mod callers;
 mod clock;
 mod connection;
 mod fin;
@@ -30,6 +31,7 @@ use mio::net::TcpListener;
 use mio::{Poll, Waker};
 use serde::{Deserialize, Serialize};
 
+use crate::callers::Callers;
 use crate::gateway::{Gateway, Port};
 pub use crate::station::Station;
 use crate::wire::ToGuest;
@@ -178,5 +180,5 @@ fn listen(&Forward { host_port, guest_port }: &Forward) -> Result<Port, ForwardE
     // The queue must hold a burst of callers. The host cuts this down to its own limit.
     socket2::SockRef::from(&listener).listen(i32::MAX)?;
     let forward = Forward { host_port: listener.local_addr()?.port(), guest_port };
-    Ok(Port { listener, forward, may_accept: true })
+    Ok(Port { listener, callers: Callers::new()?, forward, may_accept: true })
 }

@@ -12,7 +12,7 @@ use std::{fs, io};
 use cap_std::fs::{Dir, File, Metadata, MetadataExt, OpenOptions, OpenOptionsExt};
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, Mode, OFlags, StatxAttributes, StatxFlags, fstat, makedev, statx};
-use spanvm_job::{Place, if_present, open_resolved, resolve};
+use spanvm_job::{Place, holds_secrets, if_present, open_resolved, resolve};
 
 use crate::error;
 
@@ -75,9 +75,10 @@ impl Tree {
     /// `None` if it is not shown. Pipes, sockets and devices mean nothing to the guest. A link is not followed.
     pub fn find(&self, path: &Path) -> io::Result<Option<Metadata>> {
         let (folder, rest) = self.resolve(path)?;
-        let metadata = folder.symlink_metadata(rest)?;
+        let metadata = folder.symlink_metadata(&rest)?;
         let is_plain = metadata.is_file() || metadata.is_dir() || metadata.is_symlink();
-        let is_shown = is_plain && !self.hides(path, (metadata.dev(), metadata.ino()));
+        let is_secret = path.iter().count() > 1 && holds_secrets(&*folder, &rest)?;
+        let is_shown = is_plain && !is_secret && !self.hides(path, (metadata.dev(), metadata.ino()));
         Ok(is_shown.then_some(metadata))
     }
 

@@ -24,6 +24,11 @@ pub enum JobError {
         link.display(), end.display()
     )]
     LinkIsAmbiguous { link: PathBuf, end: PathBuf },
+    #[error(
+        "{} leads to {} by way of another user's link: if the guest may see that, give it with an --in of its own",
+        printable(link.as_os_str().as_encoded_bytes()), printable(end.as_os_str().as_encoded_bytes())
+    )]
+    StrangersLink { link: PathBuf, end: PathBuf },
     #[error("--in {} changed while it was being sent: run the job again", .0.display())]
     InputChanged(PathBuf),
     #[error("the command is empty, or has an argument that Linux cannot take")]

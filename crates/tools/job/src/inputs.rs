@@ -5,15 +5,18 @@
 //! One with a second meaning inside its own input is refused, unless the user has said that the input is a container. No file of
 //! the host ever takes the place of a container's link.
 //!
-//! Secrets are left out, by whichever name or link they are reached.
+//! Secrets are left out, by whichever name or link they are reached. Another user's link gives a copy only of that user's own file.
 
 use std::fs::{self, Metadata};
 use std::io;
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
+use rustix::fs::CWD;
+use rustix::process::geteuid;
+
 use crate::paths::Trace;
-use crate::{JobError, Place, Remark, if_present};
+use crate::{JobError, Place, Remark, holds_secrets, if_present};
 
 const GUEST_BLOCK_BYTES: u64 = 4096;
 
@@ -110,7 +113,11 @@ impl Walk<'_> {
         self.open_folders.push(folder.to_owned());
         for child in fs::read_dir(folder).map_err(JobError::input(folder))? {
             let child = child.map_err(JobError::input(folder))?;
-            self.add(tree, &child.path(), &guest_path.join(child.file_name()))?;
+            if holds_secrets(CWD, &child.path()).map_err(JobError::input(folder))? {
+                self.found.remarks.push(Remark::SecretLeftOut { path: child.path() });
+            } else {
+                self.add(tree, &child.path(), &guest_path.join(child.file_name()))?;
+            }
         }
         self.open_folders.pop();
         Ok(())
@@ -146,10 +153,13 @@ impl Walk<'_> {
         {
             // The input itself may lie in a state folder, among the user's own files.
             for above in source.ancestors().filter(|it| !tree.source.starts_with(it)) {
-                if self.is_secret(above)? {
+                if self.is_secret(above)? || holds_secrets(CWD, above).map_err(unreadable)? {
                     self.found.remarks.push(Remark::SecretLeftOut { path: link.source });
                     return Ok(());
                 }
+            }
+            if has_a_strangers_link(&way).map_err(unreadable)? {
+                return Err(JobError::StrangersLink { link: link.source, end: source });
             }
             self.found.followed.push(link.source);
             let copy = Place { source, guest_path: link.guest_path };
@@ -163,6 +173,13 @@ impl Walk<'_> {
         self.found.entries.push(Entry { target: Some(target), ..link });
         Ok(())
     }
+}
+
+/// Whether a link on the way belongs neither to this user or root, nor to the owner of what it leads to.
+fn has_a_strangers_link(way: &Trace) -> io::Result<bool> {
+    let owner = |path: &PathBuf| fs::symlink_metadata(path).map(|it| it.uid());
+    let trusted = [0, geteuid().as_raw(), owner(&way.end)?];
+    way.links.iter().try_fold(false, |has, link| Ok(has || !trusted.contains(&owner(link)?)))
 }
 
 /// Its device and inode, if it is there.

@@ -35,6 +35,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::file_time::FileTime;
 use crate::folder_lock::FolderLock;
 use crate::links::Exits;
+use crate::own_files::is_a_runs;
 use crate::record::{self, Kind, Record};
 use crate::reserved::Reserved;
 use crate::{JobError, close_written, if_present, links, open_resolved, printable, resolve};
@@ -376,7 +377,7 @@ impl Results {
 
     fn entry(&self, parent: OwnedFd, name: &OsStr) -> io::Result<Entry> {
         let mut leaf = name.to_owned();
-        while is_own_name(&leaf) || self.reserved.contains(&parent, &leaf)? {
+        while is_own_name(&leaf) || is_a_runs(&parent, &leaf)? || self.reserved.contains(&parent, &leaf)? {
             leaf.push(DIVERTED);
         }
         Ok(Entry { parent, leaf })

@@ -1,0 +1,19 @@
+# Any local user could call a forwarded port
+
+**Found by** a separate review of the manual's warnings.
+
+**How it showed.** Another user read the answer of a service that ran as root in the guest.
+
+**Cause.** A port on loopback has no owner or mode.
+
+**Fix.** The client asks Linux who owns the caller's socket, and resets the connection unless that is its own user or root. The question is one fixed message of 72 bytes, and the crates that build it are three.
+
+**Cost.** Two system calls for each connection. Another user needs a relay that the run's user starts.
+
+**Test.** `tests/defects/security/stranger-calls-a-forwarded-port`.
+
+## Still open
+
+Linux forgets the owner of a socket once it is closed. So a caller that sends its bytes and closes before the client has looked is let in, although it can read no answer.
+The user's own `echo … >/dev/tcp/…` looks the same, and refusing it would lose its bytes with no error. A kernel that lacks `CONFIG_INET_DIAG` names no owner at all.
+`tests/defects/security/stranger-writes-to-a-forwarded-port` is an expected failure.
