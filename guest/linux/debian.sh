@@ -36,7 +36,7 @@ Dir::Cache "$PWD";
 Dir::Etc { SourceList "$PWD/sources.list"; SourceParts "$PWD/empty"; };
 Dir::Etc { Preferences "$PWD/none"; PreferencesParts "$PWD/empty"; };
 END
-    apt-get -c apt.conf -qq --error-on=any update
+    apt-get -c apt.conf -qq --error-on=any update || die "cannot use the Debian mirror: set DEBIAN_MIRROR"
 }
 
 # serve_both_cpus FILE…: lets the packages that these indexes or control files describe meet the needs of x86-64 ones too, if
@@ -69,7 +69,7 @@ packages() {
 download_alone() {
     say "downloading from Debian $suite: $*"
     prepare_apt "$@"
-    apt-get -c apt.conf -qq download "$@"
+    apt-get -c apt.conf -qq download "$@" || die "Debian $suite cannot supply these packages"
     mv ./*.deb result/
 }
 

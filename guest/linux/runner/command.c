@@ -108,11 +108,21 @@ int shell_status(int wait_status) {
     return WIFSIGNALED(wait_status) ? 128 + WTERMSIG(wait_status) : WEXITSTATUS(wait_status);
 }
 
+// Linux has one error for a missing program and for its missing interpreter.
+static const char *explain_absence(const char *program) {
+    char start[256] = "";
+    int file = strchr(program, '/') ? open(program, O_RDONLY | O_CLOEXEC) : -1;
+    if (file < 0 || read(file, start, sizeof start - 1) < 0)
+        return "command not found";
+    return start[0] == '#' && start[strcspn(start, "\r\n")] == '\r' ? "its lines end in CRLF, as on Windows: save it with LF"
+                                                                    : "its interpreter or loader is not found";
+}
+
 // Statuses 126 and 127 are the shell's.
 _Noreturn void execute(char **arguments) {
     execvp(arguments[0], arguments);
     bool missing = errno == ENOENT;
-    fprintf(stderr, "%s: %s\n", arguments[0], missing ? "command not found" : strerror(errno));
+    fprintf(stderr, "%s: %s\n", arguments[0], missing ? explain_absence(arguments[0]) : strerror(errno));
     _exit(missing ? 127 : 126);
 }
 

@@ -7,15 +7,20 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <fnmatch.h>
+#include <linux/magic.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/param.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/sysmacros.h>
 #include <time.h>
 #include <unistd.h>
 
 #include "runner.h"
+
+enum { MOST_TRIES = 3 };
 
 // A folder that is being sent.
 struct folder {
@@ -39,29 +44,53 @@ static void send_close(const char *name, const struct stat *file, uint64_t diges
     send_record(header, name, &file->st_mtim);
 }
 
+// Returns the digest of a file's first `bytes`, which becomes their true count. With a `name`, it sends them too.
 // Only the last piece is short, as `record::digest` on the host expects.
-static void send_file(const char *path, const char *name, const struct stat *status) {
+static uint64_t read_file(FILE *file, const char *path, size_t *bytes, const char *name) {
     uint64_t words[MAX_DATA_BYTES / 8], digest = 1;
-    FILE *file = fopen(path, "re");
-    if (!file && errno == ENOENT)
-        return;  // A job that still runs has removed it.
-    if (!file)
-        fail("read", path);
-    send_record((struct header){.kind = REGULAR_FILE}, name, "");
-    for (size_t offset = 0, count = sizeof words; count == sizeof words; offset += count) {
-        count = fread(words, 1, sizeof words, file);
+    size_t offset = 0;
+    rewind(file);
+    for (size_t count = sizeof words; count == sizeof words; offset += count) {
+        count = fread(words, 1, MIN(sizeof words, *bytes - offset), file);
         if (ferror(file))
             fail("read", path);
         memset((char *)words + count, 0, -count % 8);
         for (size_t index = 0; 8 * index < count; index++)
             digest = mix(digest, words[index]);
         digest = mix(digest, count);
-        if (count > 0)
+        if (name && count > 0)
             send_record((struct header){.kind = DATA, .number = offset, .data_bytes = count}, name, words);
     }
-    fclose(file);
-    send_close(name, status, digest | 1);
-    has_sent_work |= status->st_size > 0 && is_earlier(staged_at, status->st_ctim);
+    *bytes = offset;
+    return digest | 1;
+}
+
+static bool is_made_as_it_is_read(FILE *file) {
+    struct statfs system;
+    return fstatfs(fileno(file), &system) == 0 && (system.f_type == PROC_SUPER_MAGIC || system.f_type == SYSFS_MAGIC);
+}
+
+// Process 1 sends files once their writers have ended. A visit reads each again, since the job may have rewritten a part meanwhile.
+static void send_file(const char *path, const char *name, const struct stat *status) {
+    FILE *file = fopen(path, "re");
+    if (!file && errno == ENOENT)
+        return;  // A job that still runs has removed it.
+    if (!file)
+        fail("read", path);
+    setbuf(file, NULL);
+    for (int tries = 0; tries < MOST_TRIES; tries++) {
+        size_t bytes = SIZE_MAX;
+        send_record((struct header){.kind = REGULAR_FILE}, name, "");
+        uint64_t digest = read_file(file, path, &bytes, name);
+        if (getpid() == 1 || is_made_as_it_is_read(file) || read_file(file, path, &bytes, NULL) == digest) {
+            fclose(file);
+            send_close(name, status, digest);
+            has_sent_work |= status->st_size > 0 && is_earlier(staged_at, status->st_ctim);
+            return;
+        }
+    }
+    errno = EBUSY;
+    fail("copy a file that the job keeps rewriting,", path);
 }
 
 // The caller frees it.

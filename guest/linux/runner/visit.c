@@ -20,6 +20,8 @@
 
 // A terminal closes once it has been silent so long after its command. Pipes wait for the processes that hold them.
 enum { TERMINAL_LINGER_MS = 1000, PATIENCE_S = 30 };
+// A terminal that gathers lines drops what is beyond this in each.
+enum { MOST_LINE_BYTES = 4095 };
 
 static pid_t command;
 // Our ends of the command's standard streams. A terminal is the first two, and there is no third.
@@ -57,12 +59,27 @@ static void open_pipes(int standard[3]) {
     begin_counting_input(standard[0], ends[0]);
 }
 
+static void refuse_long_lines(const char *bytes, size_t count) {
+    static size_t line_bytes;
+    struct termios mode;
+    if (tcgetattr(ends[0], &mode) != 0 || !(mode.c_lflag & ICANON))
+        count = line_bytes = 0;
+    for (size_t i = 0; i < count; i++) {
+        line_bytes = bytes[i] == '\n' || bytes[i] == '\r' || bytes[i] == CEOF ? 0 : line_bytes + 1;
+        if (line_bytes > MOST_LINE_BYTES) {
+            errno = EMSGSIZE;
+            fail("give a line of over 4,095 bytes to", "a terminal");
+        }
+    }
+}
+
 // The process ends when the visitor closes its side.
 static void *pump_input(void *unused) {
     for (;;) {
         struct record record = receive_record();
         struct winsize size = window(record.header);
         if (record.header.kind == DATA) {
+            refuse_long_lines(record.data, record.header.data_bytes);
             feed_input(ends[0], record.data, record.header.data_bytes);
         } else if (record.header.kind == RESIZE) {
             ioctl(ends[0], TIOCSWINSZ, &size);

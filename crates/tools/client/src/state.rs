@@ -229,7 +229,14 @@ impl StateFolder {
 
     pub(crate) fn run(&self) -> Result<Run, Error> {
         let path = self.path.join("run.json");
-        let run: Run = folder::load_json(&path).map_err(|error| match error.kind() {
+        let load = || {
+            let Some(file) = trusted::open(&path, File::options().read(true))? else {
+                fs::symlink_metadata(&path)?;
+                return Err(rustix::io::Errno::ACCESS.into());
+            };
+            io::Result::Ok(serde_json::from_slice(&trusted::read(&file, MOST_RUN_BYTES)?)?)
+        };
+        let run: Run = load().map_err(|error| match error.kind() {
             io::ErrorKind::NotFound => Error::NoRun(self.path.clone()),
             _ => Error::file("read", &path)(error),
         })?;

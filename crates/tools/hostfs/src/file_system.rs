@@ -77,6 +77,18 @@ impl Request<'_> {
             .map_or(Ok(()), |_| ledger.record(ledger::Entry::Refused { thread, refusal: None }))
     }
 
+    /// A walk asks for a file's attributes once, so the next such request is another walk's. An opening may still be this one's.
+    fn note_inspection(&self, thread: &Context, path: &Path) -> io::Result<()> {
+        let (thread, mut ledger) = (thread.pid as u32, self.files.ledger.lock());
+        match ledger.refusal(thread) {
+            Some(last) if last.request != Refusal::INSPECTED && last.path_digest == digest(path) => {
+                let refusal = Some(Refusal { request: Refusal::INSPECTED, ..last });
+                ledger.record(ledger::Entry::Refused { thread, refusal })
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// `None` if it is not shown.
     fn entry(&self, path: &Path) -> io::Result<Option<Entry>> {
         let Some(metadata) = self.files.tree.find(path)? else { return Ok(None) };
@@ -206,12 +218,21 @@ impl FileSystem for Request<'_> {
                     let bytes = version.bytes.max(self.files.size_in_place(node).unwrap_or(0));
                     Ok((path, Version { bytes, ..version }))
                 }
-                None if handle.is_none() && is_whole => Err(self.judge(thread, node, reason)),
+                None if handle.is_none() && is_whole => {
+                    let refusal = self.files.ledger.lock().refusal(thread.pid as u32);
+                    if refusal.is_some_and(|it| it.request == Refusal::INSPECTED) {
+                        self.conclude(thread).map_err(|trouble| self.fault(node, trouble))?;
+                    }
+                    Err(self.judge(thread, node, reason))
+                }
                 _ => Err(self.fault(node, reason)),
             }
         });
         let (path, version) = found?;
         handle.filter(|_| version.is_file()).map_or(Ok(()), |handle| self.check_handle(node, handle))?;
+        if version.is_file() {
+            self.note_inspection(thread, &path).map_err(|trouble| self.fault(node, trouble))?;
+        }
         Ok(attributes(node, &path, version))
     }
 

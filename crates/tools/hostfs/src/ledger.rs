@@ -135,6 +135,11 @@ pub(crate) struct Refusal {
     pub path_digest: u64,
 }
 
+impl Refusal {
+    /// Stands for the request once the thread has since been told that path's attributes. Linux gives no request this number.
+    pub const INSPECTED: u64 = 0;
+}
+
 pub(crate) struct Given {
     pub version: Version,
     /// By block.

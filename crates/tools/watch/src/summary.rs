@@ -26,6 +26,8 @@ pub struct Summary {
     busiest_page_transfers: Option<u64>,
     busiest_page_copies: Option<u64>,
     nodes: Vec<Node>,
+    /// The members whose figures are missing from the sums.
+    silent_nodes: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -37,7 +39,12 @@ struct Node {
 
 impl Summary {
     /// For a run that took so long, with a job that did.
-    pub fn new(whole: Duration, job: Option<Duration>, members: &[Description]) -> Self {
+    pub fn new(
+        whole: Duration,
+        job: Option<Duration>,
+        members: &[Description],
+        silent_nodes: Vec<NodeId>,
+    ) -> Self {
         let readings = || members.iter().map(|node| &node.usage.readings);
         let counts: Tally<Count> = readings().flat_map(|readings| readings.counts.iter()).collect();
         let most = |figure: fn(&Readings) -> u64| readings().map(figure).max();
@@ -52,6 +59,7 @@ impl Summary {
             instructions: counts.get(Count::Instructions),
             misses: counts.get(Count::Misses),
             counts,
+            silent_nodes,
             vcpu_nanos: readings().flat_map(|readings| readings.vcpu_nanos.iter()).collect(),
             busiest_page_transfers: most(|readings| readings.busiest_page_transfers),
             busiest_page_copies: most(|readings| readings.busiest_page_copies),
@@ -78,8 +86,12 @@ impl fmt::Display for Summary {
         let (all, most) = (bytes(peaks().sum()), bytes(peaks().fold(0.0, f64::max)));
         writeln!(
             f,
-            "peak memory was {all} over {}, and at most {most} on one",
-            plural(self.nodes.len(), "node")
+            "peak memory was {all} over {}, and at most {most} on one{}",
+            plural(self.nodes.len(), "node"),
+            match self.silent_nodes.len() {
+                0 => String::new(),
+                count => format!("; {count} more did not answer"),
+            }
         )?;
 
         let (busy, waited) =

@@ -53,5 +53,6 @@ fn gather(state: &StateFolder, run: &Run) -> Result<Summary, Error> {
     let answers =
         fan_out(roster.members(), |member| Connection::open(member.address, &keys, PATIENCE)?.describe());
     let members: Vec<_> = answers.into_iter().flatten().filter(|node| node.guest(run.id).is_some()).collect();
-    Ok(Summary::new(since(run.began), job_began(state).map(since), &members))
+    let silent = roster.members().map(|it| it.id).filter(|&id| members.iter().all(|it| it.member.id != id));
+    Ok(Summary::new(since(run.began), job_began(state).map(since), &members, silent.collect()))
 }
