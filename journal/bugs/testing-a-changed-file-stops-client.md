@@ -1,11 +1,13 @@
 # Testing a shared file that changes stops the client
 
-**This bug is open.** A separate review of the clients and connectors found it.
+**Found by** a separate review of the clients and connectors.
 
 **How it showed.** Polling `[ -x FILE ]` through two changes on the host gave 125. Nothing is lost.
 
-**Cause.** From reading: a lookup that succeeds does not end a thread's refusal.
+**Cause.** A lookup that succeeds does not end a thread's refusal.
 
-**Fix.** None was tried. If it did, a second change within one call would reach the job as an error, which it would take for an answer.
+**Fix.** A walk asks for a file's attributes once. So when a thread has been told them, its next such request may be refused afresh. An opening still may not be, since it can belong to the same call, and the job would take the error for an answer.
 
-**Test.** `tests/defects/connectors/testing-a-changed-file-stops-client`, an expected failure.
+**Cost.** None. Two changes within one call still stop the client.
+
+**Test.** `tests/defects/connectors/testing-a-changed-file-stops-client`.
