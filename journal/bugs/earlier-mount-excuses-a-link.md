@@ -1,0 +1,11 @@
+# An earlier mount excuses a link to a container's folder
+
+**This bug is open.** It was found by a separate review of pipes, signals and containers.
+
+**How it showed.** One command in a container ran while `/mnt` was mounted. After `umount`, another wrote in the container's own `/mnt`, and linked that into `/job/out`. `--out` got an empty folder, with status 0.
+
+**Cause.** `may_be_a_containers` takes a path that was bound for any command as bound for all.
+
+**Fix.** None was tried.
+
+**Test.** `tests/defects/programs/earlier-mount-excuses-a-link`, an expected failure.
