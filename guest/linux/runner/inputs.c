@@ -41,8 +41,8 @@ static void receive_file(const char *name, mode_t mode, uint64_t bytes) {
         fail("write", name);
 }
 
-// Prepares for the first entry of one --in.
-static void begin_input(const char *path) {
+// Prepares for a share, or for the first entry of one --in.
+void begin_input(const char *path) {
     make_parents(path);
     if (path_below("/job", path))
         return;

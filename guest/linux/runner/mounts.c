@@ -50,7 +50,7 @@ void mount_share(uint64_t number, const char *path) {
     if (mount("spanvm", SHARES, "virtiofs", MS_RDONLY | MS_NOSUID | MS_NODEV, NULL) != 0 || stat(entry, &shared) != 0)
         fail("reach the share for", path);
     read_further_ahead(shared.st_dev);
-    make_parents(path);
+    begin_input(path);
     int made = S_ISDIR(shared.st_mode) ? mkdir(path, 0755) : mknod(path, S_IFREG | 0444, 0);
     if ((made != 0 && errno != EEXIST) || chmod(path, MOUNT_POINT_MODE) != 0 || mount(entry, path, NULL, MS_BIND, NULL) != 0)
         fail("mount a share at", path);

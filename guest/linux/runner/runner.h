@@ -14,7 +14,7 @@
 
 #define COPY_BYTES (32 << 10)
 #define RESULTS "/job/out"
-// The paths of the inputs that lie outside /job, each ended by a zero.
+// The paths of the inputs and shares that lie outside /job, each ended by a zero.
 #define INPUT_LIST "/run/spanvm-inputs"
 // Where open-container and emulate-x86-64 unpack.
 #define CONTAINERS "/run/containers"
@@ -82,6 +82,7 @@ void *follow_real_time_clock(void *unused);
 
 // inputs.c
 void advance_clock(struct record record);
+void begin_input(const char *path);
 void receive_entry(struct record record);
 
 // results.c

@@ -122,8 +122,6 @@ pub(crate) fn stop_as_client(state: &StateFolder, request: StopRequest) -> Resul
     if !run.is_local() {
         ending::check_reach(state, &run)?;
     }
-    // The job cannot end while it waits for a read.
-    pass_read_errors(state)?;
     client.takes_stdin = false;
     client.notifier.send(Notice::Stop(request));
     client.resume(&Run { forwards: Vec::new(), ..run })?;
@@ -173,6 +171,10 @@ impl Client {
             stdin::check(&self.state, job, self.other_stdin)?;
         }
         let follower = self.prepare(run, job)?;
+        if !self.takes_stdin {
+            // This client is there to end the job, which cannot end while it waits for a read.
+            pass_read_errors(&self.state)?;
+        }
         events::record(&self.state, &Event::Attached);
         self.attend(run, follower, None)
     }
