@@ -15,6 +15,7 @@ void hold_commands_mounts(int guests, const char *root);
 // container_links.c
 bool was_shown(const char *path);
 void note_binding(const char *path);
+void note_lost_bindings(void);
 void note_start(const char *path);
 void note_containers_folder(const char *folder);
 

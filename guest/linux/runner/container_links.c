@@ -16,14 +16,17 @@
 
 #include "container.h"
 
-// ENTERED has notes that each end in a zero: a path that was bound, a command's first folder after a dot, or a folder of a
-// container's after its device and inode.
+// ENTERED has notes that each end in a zero: a path that was bound, the same after a `!` if a later command lacked it, a command's
+// first folder after a dot, or a folder of a container's after its device and inode.
 #define FOLDER_NOTE "%ju-%ju"
 
 enum { MOST_LINKS = 40 };
 
 static char *notes;
 static size_t notes_bytes;
+// What this command is shown.
+static char *bound;
+static size_t bound_bytes;
 
 static bool load_notes(void) {
     FILE *file = fopen(ENTERED, "re");
@@ -42,11 +45,17 @@ static bool has_notes(void) {
     return is_loaded = is_loaded || load_notes();
 }
 
+static bool is_listed(const char *list, size_t bytes, const char *mark, const char *text) {
+    for (char *entry = NULL; (entry = argz_next(list, bytes, entry));)
+        if (strncmp(entry, mark, strlen(mark)) == 0 && strcmp(entry + strlen(mark), text) == 0)
+            return true;
+    return false;
+}
+
 static void add_note(const char *new) {
     require(has_notes(), ENTERED);
-    for (char *note = NULL; (note = argz_next(notes, notes_bytes, note));)
-        if (strcmp(note, new) == 0)
-            return;
+    if (is_listed(notes, notes_bytes, "", new))
+        return;
     make_parents(ENTERED);
     int file = open(ENTERED, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644);
     require(file >= 0 && write_all(file, new, strlen(new) + 1) && close(file) == 0, ENTERED);
@@ -55,6 +64,13 @@ static void add_note(const char *new) {
 void note_binding(const char *path) {
     if (strcmp(path, "/") != 0)
         add_note(path);
+    require(argz_add(&bound, &bound_bytes, path) == 0, "memory");
+}
+
+void note_lost_bindings(void) {
+    for (char *note = NULL; (note = argz_next(notes, notes_bytes, note));)
+        if (*note == '/' && !is_listed(bound, bound_bytes, "", note))
+            add_note(format("!%s", note));
 }
 
 // The guest's / is never bound, and /job always is.
@@ -99,12 +115,12 @@ static bool may_be_a_containers(const char *start, const char *rest) {
     snprintf(whole, sizeof whole, "%s%s", start, rest);
     bool was_shown_to_all = true;
     for (char *note = NULL; (note = argz_next(notes, notes_bytes, note));) {
-        if (*note == '/' && path_below(note, start))
+        if (*note == '/' && path_below(note, start) && !is_listed(notes, notes_bytes, "!", note))
             return false;
         was_shown_to_all &= *note != '.' || path_below(note + 1, start);
     }
     for (char *note = NULL; !was_shown_to_all && (note = argz_next(notes, notes_bytes, note));)
-        if (*note != '/' && *note != '.' && may_have(note, whole))
+        if (!strchr("/!.", *note) && may_have(note, whole))
             return true;
     return false;
 }

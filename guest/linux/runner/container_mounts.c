@@ -60,6 +60,7 @@ static void find_bindings(const char *root, const char *source, const char *star
     for (size_t capacity = 0; inputs && getdelim(&path, &capacity, 0, inputs) > 0;)
         add_binding(path);
     require(inputs ? !ferror(inputs) : errno == ENOENT, INPUT_LIST);
+    note_lost_bindings();
 }
 
 // Whether another binding brings this one along.

@@ -148,6 +148,17 @@ pub(crate) fn source_offset(state: &StateFolder) -> Result<u64, Error> {
     Ok(load(state)?.map_or(0, |record| record.offset))
 }
 
+/// Whether this client's stdin is the job's file, and stands where an earlier client left it at the input's offset `taken`.
+pub(crate) fn stands_at(state: &StateFolder, taken: u64) -> Result<bool, Error> {
+    let Some(Record { source: source @ Source::File { .. }, offset, position, .. }) = load(state)? else {
+        return Ok(false);
+    };
+    let is_there = |mut file: File| {
+        Ok(Source::of(&file)? == source && file.stream_position()? + offset == position + taken)
+    };
+    Ok(open().and_then(is_there).map_err(JobError::Stdin)?)
+}
+
 impl Stdin {
     /// Records a stdin that has passed its [`check`]. A console has no job, and has had `typed` bytes. It takes any stdin.
     pub fn claim(

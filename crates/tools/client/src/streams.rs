@@ -225,11 +225,11 @@ impl Streams {
         let Some(job) = &self.job else { return };
         let count = || {
             let (unread, first) = (job.unread_stdin()?, stdin::source_offset(&self.state.lock())?);
-            Ok::<_, Error>(unread.end.saturating_sub(unread.start.max(first)))
+            let is_ours =
+                self.reads_stdin.load(Ordering::SeqCst) || stdin::stands_at(&self.state.lock(), unread.end)?;
+            Ok::<_, Error>(if is_ours { unread.end.saturating_sub(unread.start.max(first)) } else { 0 })
         };
-        read_ahead::give_back(|| {
-            if self.reads_stdin.load(Ordering::SeqCst) { count().map_err(say).unwrap_or(0) } else { 0 }
-        });
+        read_ahead::give_back(|| count().map_err(say).unwrap_or(0));
     }
 
     /// Makes the input that has been read outlive a loss of power.
