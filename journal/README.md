@@ -175,6 +175,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [x86-emulators](x86-emulators.md) | Why x86-64 programs run on QEMU, although box64 is faster. |
 | [closed-pipes](closed-pipes.md) | When a closed pipe counts as an end. |
 | [one-root](one-root.md) | One root for a container, and no shell before a job's program. |
+| [limits-that-stay](limits-that-stay.md) | Known limits of jobs and of security, and why each stays. |
 | [containers-and-images](containers-and-images.md) | Who reads a container's file, and where an image's build spends its time. |
 | [toy-guest](toy-guest.md) | A small kernel for more vCPUs than cores. |
 

@@ -1,0 +1,19 @@
+# Known limits of jobs and of security that stay
+
+These were weighed by reading. No fix was built for any of them.
+
+| Limit | Why it stays |
+|---|---|
+| Without `mseal`, a node that has been taken over can run a file that it has written. | An older kernel has nothing that keeps a process from changing its own arguments. That file has no more rights than the attacker has already. |
+| 2,048 overheard knocks fill a node's queue for ten seconds. | Both figures are bounds. Whoever can overhear the calls can mostly drop them too, which no rule of ours prevents. |
+| A guest can fill the disk under `--out` or `console.log`. | Nobody knows the right size of a result, and a cap would fail good jobs. The client stops with an error, and a quota bounds it. |
+| A key's holder can make a lane gather 1 GiB. | It must send those bytes, and could as well stop the guest. The old limit [lost guests](bugs/large-sync-loses-the-guest.md). |
+| Another user who can read a `--disk` can lock it, and the run is refused. | Two users' runs must keep each other from one file, by whichever name they have it. |
+| A file on a kept disk that was never synced can be short. | The rest was only in the guest's memory, and the disk has no sign of it. |
+| A terminal can show output again after a kill. | A write and its record cannot be one step, and a terminal cannot be read back. The other choice is to lose output. |
+| A loss leaves the guest's date up to two seconds behind. | The real-time clock would have to leap at each failover, and the runner reads it in whole seconds, so it cannot see so small a leap. |
+| An x86-64 `posix_spawn` of a missing program succeeds, and the child exits with 127. | QEMU makes a `vfork` a `fork`. POSIX allows that outcome. |
+| A first x86-64 program that is not run as root exits with 126. | Only root can unpack the emulator. Process 1 would have to do it on request. |
+| A result that links to a share which holds `--out` copies itself again and again. On bindfs, `--out` lost its times. | Each was seen once, and neither has been reproduced yet. |
+
+Three more have accounts of their own: [a stdin that fails](bugs/unread-stdin-stops-client.md), [a quiet kernel](bugs/quiet-kernel-drops-vcpus.md) and [a moved folder](bugs/moved-folder-stops-client.md).
