@@ -14,7 +14,7 @@
 
 #define COPY_BYTES (32 << 10)
 #define RESULTS "/job/out"
-// The paths of the inputs that lie outside /job, each ended by a zero.
+// The paths of the inputs and shares that lie outside /job, each ended by a zero.
 #define INPUT_LIST "/run/spanvm-inputs"
 // Where open-container and emulate-x86-64 unpack.
 #define CONTAINERS "/run/containers"
@@ -43,7 +43,7 @@ struct unsent {
     uint64_t bytes, open_bytes, ends;
 };
 
-// How many writes the disks had finished, and when they were last seen to move or to be idle.
+// How many writes and discards the disks had finished, and when they were last seen to move or to be idle.
 struct disk_watch {
     uint64_t finished, moved_ms;
 };
@@ -82,6 +82,7 @@ void *follow_real_time_clock(void *unused);
 
 // inputs.c
 void advance_clock(struct record record);
+void begin_input(const char *path);
 void receive_entry(struct record record);
 
 // results.c
@@ -131,6 +132,13 @@ void finish_output(void);
 void hand_over_foreign_programs(void);
 _Noreturn void run_foreign(const char *path, char **arguments);
 int lock_standard_input(void);
+
+// emulator.c
+int add_prologue(const char *path);
+
+// container_command.c
+void note_command(void);
+void adopt_commands_mounts(void);
 
 // container.c
 _Noreturn void run_in_container(char **arguments);
