@@ -19,6 +19,7 @@ use crate::dismissal::is_decisive;
 use crate::loss::Witnesses;
 use crate::snapshot::Snapshot;
 use crate::state::{Run, Stage};
+use crate::stopping::FROZEN;
 use crate::{Error, StateFolder, load_keys};
 
 /// How long the first answer waits for better ones.
@@ -259,6 +260,16 @@ impl Survey {
     pub fn awaits_files_in_vain(&self) -> bool {
         let backlog = || self.usages.get(&self.best.as_ref()?.roster.devices)?.backlog;
         backlog().is_some_and(|backlog| backlog.awaits_files && !backlog.has_client)
+    }
+
+    /// Whether the guest cannot go on until it gets a node or some room.
+    pub fn awaits_room(&self) -> bool {
+        self.usages.values().any(|usage| !usage.readings.room_awaited_for.is_zero())
+    }
+
+    /// Whether it has waited for that for so long that it is as good as frozen.
+    pub fn is_stranded(&self) -> bool {
+        self.usages.values().any(|usage| usage.readings.room_awaited_for > FROZEN)
     }
 
     /// Whether a node has answered as a member.

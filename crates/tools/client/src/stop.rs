@@ -146,7 +146,7 @@ fn stop_on_cluster(target: &mut Target, force: bool) -> Result<(), Error> {
 /// Returns once the guest has synced its disks, and has no client that is still fetching its results.
 fn wind_down(target: &mut Target) -> Result<(), Error> {
     let mut frozen = Stopwatch::start();
-    while target.status()?.state == GuestState::Frozen {
+    while target.status()?.state == GuestState::Frozen || target.survey()?.awaits_room() {
         if frozen.read() > FROZEN {
             return Ok(());
         }

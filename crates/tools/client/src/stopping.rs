@@ -2,7 +2,7 @@
 //!
 //! The first signal goes to the command, and the job then ends as any other does: disks synced, results sent. A guest
 //! with a shell and a `--disk` is asked to power off. The power is cut only if the user insists with a second signal, if
-//! there is nothing to save or nobody to tell, or if the guest is frozen. A SIGTERM is first [held back](crate::shutdown).
+//! there is nothing to save or nobody to tell, or if the guest is frozen or waits for room. A SIGTERM is first [held back](crate::shutdown).
 
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
@@ -41,6 +41,8 @@ pub(crate) struct Stopping<'a> {
     power_button: Option<JoinHandle<()>>,
     /// For how long this client has been awake, and has not heard that the guest runs.
     unheard: Stopwatch,
+    /// How long ago it last asked whether the guest waits for room.
+    unasked: Stopwatch,
     has_explained: bool,
     is_forced: bool,
     held: Option<HeldSignal>,
@@ -72,6 +74,7 @@ impl<'a> Stopping<'a> {
             insistence,
             power_button,
             unheard: Stopwatch::start(),
+            unasked: Stopwatch::start(),
             has_explained,
             is_forced,
             held: None,
@@ -135,7 +138,7 @@ impl<'a> Stopping<'a> {
         let status = self.status?;
         let is_told =
             self.streams.has_command() || self.power_button.as_ref().is_some_and(|it| !it.is_finished());
-        if self.is_forced || !is_told || unheard > FROZEN && self.is_frozen() {
+        if self.is_forced || !is_told || unheard > FROZEN && self.is_frozen() || self.is_stranded() {
             return Some(status);
         }
         if !self.has_explained && self.insistence.first.is_some_and(|first| first.elapsed() > MOMENT) {
@@ -156,6 +159,14 @@ impl<'a> Stopping<'a> {
         self.unheard = Stopwatch::start();
         let status = Survey::of(self.state, self.run).ok().and_then(|survey| survey.best);
         status.is_none_or(|status| status.state != GuestState::Running)
+    }
+
+    fn is_stranded(&mut self) -> bool {
+        if self.unasked.read() < MOMENT {
+            return false;
+        }
+        self.unasked = Stopwatch::start();
+        Survey::of(self.state, self.run).is_ok_and(|survey| survey.is_stranded())
     }
 
     /// The run's status, given the command's or the halted guest's. Output that was dropped is no success.
