@@ -11,4 +11,4 @@
 **Cost.** As in that account.
 
 **Test.** `tests/defects/protection/guest-times-out-at-the-gate` reads the guest's clock through an `exec` that spans the wait.
-It takes the place of the first script, which needed four minutes, and gave a `sleep 160` in the guest 200 s to end. A clock that stops cannot meet that.
+`long-repair-ends-exec` beside it holds a silent `exec` for 150 s. As the review wrote it, that script gave a `sleep 160` in the guest 200 s to end, which a clock that stops cannot meet, so **it still fails in that form**. Here its command waits for a file.

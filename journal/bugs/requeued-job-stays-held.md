@@ -6,6 +6,6 @@
 
 **Cause.** After `scontrol requeuehold`, Slurm 22.05 answers `scontrol update` for such a job with "the DB index is being set, try again in a bit". The script then skips `scontrol release`, and does not say that the job is held. This was seen without an accounting database.
 
-**Still open.** The script could try again, or submit a new job with `SPANVM_RESUME`.
+**Still open.** The script now releases the job all the same, and says that it is not tied. That was not run on real Slurm. To tie it, the script could try again.
 
 **Test.** `tests/defects/services/requeued-job-stays-held`, which is expected to fail.

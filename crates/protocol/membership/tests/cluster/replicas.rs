@@ -55,16 +55,20 @@ fn bad_copy_beside_the_devices_is_given_up_during_a_repair_and_they_move_after_i
 
 #[test]
 fn copy_on_a_bad_disk_stays_until_two_others_are_whole() {
-    let (mut world, members) = settled(3, 0);
-    world.set_disk(members[2], true);
-    world.run_until(secs(1), |world| copies(world).len() == 2);
-    world.set_disk(members[1], true);
-    world.run(secs(10));
-    assert!(copies(&world).len() == 2 && !world.status(members[0]).protected);
-    let joiner = world.add_node();
-    world.run_until(secs(20), |world| copies(world) == [members[0], joiner]);
-    world.set_disk(members[1], false);
-    world.run_until(secs(10), |world| copies(world).len() == 3);
+    for (is_in_turn, kept) in [(true, 2), (false, 3)] {
+        let (mut world, members) = settled(3, 0);
+        world.set_disk(members[2], true);
+        if is_in_turn {
+            world.run_until(secs(1), |world| copies(world).len() == 2);
+        }
+        world.set_disk(members[1], true);
+        world.run(secs(10));
+        assert!(copies(&world).len() == kept && !world.status(members[0]).protected);
+        let joiner = world.add_node();
+        world.run_until(secs(20), |world| copies(world) == [members[0], joiner]);
+        world.set_disk(members[1], false);
+        world.run_until(secs(10), |world| copies(world).len() == 3);
+    }
 }
 
 #[test]
