@@ -197,7 +197,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [sigterm-lost-between-lives](sigterm-lost-between-lives.md) | A node ignored a SIGTERM that came as its guest ended | mended |
 | [sigterm-to-all-never-ends](sigterm-to-all-never-ends.md) | SIGTERM to all nodes of a guest that cannot be suspended ended none | mended |
 | [silenced-panic-never-ends](silenced-panic-never-ends.md) | A silenced kernel that panicked early left the run waiting | mended |
-| [sleeping-worker-hangs-unseen](sleeping-worker-hangs-unseen.md) | A node whose worker was stopped in its sleep is not dropped | **open** |
+| [sleeping-worker-hangs-unseen](sleeping-worker-hangs-unseen.md) | A node whose worker was stopped in its sleep is not dropped | mended |
 | [spin-loses-timer](spin-loses-timer.md) | A program that spun until a signal came hung for good | mended |
 | [unlisted-node-outlives-stop](unlisted-node-outlives-stop.md) | `stop` killed no node where the kernel lists no locks | mended |
 
@@ -512,7 +512,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [hung-up-stop-succeeds](hung-up-stop-succeeds.md) | `stop` exited 0 while its guest ran on | mended |
 | [kept-disk-mishandles-links](kept-disk-mishandles-links.md) | `cp` from a kept disk did not treat links as `run` does | mended |
 | [kernel-threads-lose-ticks](kernel-threads-lose-ticks.md) | A kernel that switches its own threads at each tick had a tick only every five seconds | **partly open** |
-| [last-words-renew-the-grace](last-words-renew-the-grace.md) | A guest stays frozen for over five seconds after the mending, if a node has died during the freeze | **open** |
+| [last-words-renew-the-grace](last-words-renew-the-grace.md) | A guest stays frozen for over five seconds after the mending, if a node has died during the freeze | mended |
 | [late-client-speaks-in-log](late-client-speaks-in-log.md) | `attach` could add an error to the log of a detached job that had ended well | mended |
 | [link-moves-users-link](link-moves-users-link.md) | A result made a link of the user's lead out of `--out` | mended |
 | [list-hides-unreadable-run](list-hides-unreadable-run.md) | `list` left out a run that it could not read | mended |
@@ -537,7 +537,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [run-outlives-its-key](run-outlives-its-key.md) | No command could end a run whose cluster's key was gone | mended |
 | [run-removes-users-folder](run-removes-users-folder.md) | A second run removed a folder of the user's from the state folder | mended |
 | [drain-after-a-resume-in-chunks](drain-after-a-resume-in-chunks.md) | In chunks, one wait can span a resume and a drain | **open** |
-| [parity-returns-to-a-hung-disk](parity-returns-to-a-hung-disk.md) | A second parity is put back on the disk that hangs | **open** |
+| [parity-returns-to-a-hung-disk](parity-returns-to-a-hung-disk.md) | A second parity is put back on the disk that hangs | mended |
 | [second-drain-lacks-room](second-drain-lacks-room.md) | On small folders, a rolling upgrade stops at its second drain | **open** |
 | [shared-cores-taken-for-a-slow-link](shared-cores-taken-for-a-slow-link.md) | `thrashing-lines` reaches no scout when two runs share four cores | **open** |
 | [sizeless-input-is-empty](sizeless-input-is-empty.md) | An `--in` file with no true size arrived empty | mended |

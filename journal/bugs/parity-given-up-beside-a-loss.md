@@ -10,4 +10,4 @@
 
 **Fix.** None was built. The node would have to keep those logs, and the ledger to count them for a failover, until the next commit.
 
-**Test.** `no_parity_is_given_up_between_a_loss_and_its_failover` in the simulator, which is ignored. The other runs of that kind excuse this one case from finishing.
+**Test.** `expected_failure_no_parity_is_given_up_between_a_loss_and_its_failover` in the simulator. The other runs of that kind excuse this one case from finishing.

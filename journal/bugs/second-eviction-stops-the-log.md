@@ -10,4 +10,4 @@
 
 **Fix.** None was tried.
 
-**Test.** `two_parities_hold_with_few_frames` in the simulator, which is ignored.
+**Test.** `expected_failure_guest_goes_on_after_two_evictions_in_turn` in the simulator. `two_parities_hold_with_few_frames` has the seeds before it.

@@ -95,10 +95,17 @@ fn guest_survives_as_many_losses_as_status_says_with_the_second_parity_on_disk()
     lose_what_is_promised(Frames::FickleLogs);
 }
 
+/// See journal/bugs/parity-given-up-beside-a-loss.md.
 #[test]
-#[ignore = "expected to fail: journal/bugs/parity-given-up-beside-a-loss.md"]
-fn no_parity_is_given_up_between_a_loss_and_its_failover() {
-    assert_eq!(run_all(0..400, Faults::Promised, Frames::FickleLogs).frozen_for_good, 0);
+#[should_panic(expected = "frozen for good")]
+fn expected_failure_no_parity_is_given_up_between_a_loss_and_its_failover() {
+    for seed in 0..400 {
+        assert_eq!(
+            run_all(seed..seed + 1, Faults::Promised, Frames::FickleLogs).frozen_for_good,
+            0,
+            "frozen for good"
+        );
+    }
 }
 
 /// A release build has no planted bugs.
