@@ -43,6 +43,7 @@ if [ -e "$folder" ] || [ -L "$folder" ]; then
 fi
 
 [ -z "$is_resuming" ] || [[ -e $folder/scratch && -e $folder/state/run.json ]] || { say "$folder holds no job to resume"; exit 125; }
+[ ! -e "$folder/state/client.lock" ] || flock --shared --wait 5 "$folder/state/client.lock" true || { say "another job runs the guest in $folder"; exit 125; }
 
 # A job that was requeued still has the arguments of `spanvm run`.
 resume_flags=()

@@ -352,7 +352,9 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [link-to-a-mount-in-tmp-is-empty](link-to-a-mount-in-tmp-is-empty.md) | A link to a container's own mount below `/tmp` gives an empty folder | mended |
 | [link-to-the-working-folder-left-out](link-to-the-working-folder-left-out.md) | A link to a command's working folder was left out | mended |
 | [linked-container-goes-stale](linked-container-goes-stale.md) | A hard link on the host made a shared container's file pass for missing | mended |
+| [linked-tmp-fails-the-results](linked-tmp-fails-the-results.md) | A linked `/tmp` costs a container its results | mended |
 | [links-fill-cps-memory](links-fill-cps-memory.md) | Links filled the memory of `cp` | mended |
+| [live-writer-stays-in-doubt](live-writer-stays-in-doubt.md) | A writer that has outlived a hangup stays in doubt | **open** |
 | [logs-ends-well-at-a-suspension](logs-ends-well-at-a-suspension.md) | `logs --follow` succeeded at a suspension | mended |
 | [long-repair-ends-exec](long-repair-ends-exec.md) | A long repair ends `exec` | mended |
 | [loop-mount-on-the-disk-not-synced](loop-mount-on-the-disk-not-synced.md) | A loop mount on `--disk` was not synced | mended |
@@ -373,6 +375,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [older-root-disk-passes-beside-a-disk](older-root-disk-passes-beside-a-disk.md) | A root disk that was put back in use passed beside a `--disk` | mended |
 | [one-bad-disk-costs-the-second-parity](one-bad-disk-costs-the-second-parity.md) | One dead disk costs a tight guest its second parity | mended |
 | [one-full-folder-leaves-no-parity](one-full-folder-leaves-no-parity.md) | One full folder keeps a tight guest from making any parity | mended |
+| [one-full-folder-stops-three-nodes](one-full-folder-stops-three-nodes.md) | One full or hung folder stops a guest that is left with three nodes | **open** |
 | [one-loss-takes-both-parities](one-loss-takes-both-parities.md) | One loss takes both parities | mended |
 | [one-parity-by-default](one-parity-by-default.md) | The full size could get one parity unasked | mended |
 | [out-without-modes](out-without-modes.md) | No result reached an `--out` that refuses `chmod` | mended |
@@ -403,6 +406,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [resume-without-room-ends-nodes](resume-without-room-ends-nodes.md) | `resume` ends nodes whose folders lack room for a second parity | mended |
 | [resumed-guest-keeps-one-parity](resumed-guest-keeps-one-parity.md) | A resumed guest never gets its second parity back | mended |
 | [resumed-run-swallows-the-list](resumed-run-swallows-the-list.md) | A resumed run swallows the list of a `while read` loop | mended |
+| [returning-third-stops-the-guest](returning-third-stops-the-guest.md) | The return of a third node stops a guest that ran on two | **open** |
 | [rewritten-container-stays-old](rewritten-container-stays-old.md) | A rewritten archive gave the old container | mended |
 | [riscv-container-called-emulated](riscv-container-called-emulated.md) | A container for RISC-V was called emulated | mended |
 | [rolling-upgrade-stalls-idle-guest](rolling-upgrade-stalls-idle-guest.md) | A rolling upgrade stalls an idle guest of 384 vCPUs | **open** |
@@ -411,6 +415,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [script-goes-on-after-ctrl-c](script-goes-on-after-ctrl-c.md) | A script goes on after Ctrl-C has ended its `run` | **open** |
 | [script-with-crlf-is-not-found](script-with-crlf-is-not-found.md) | A script with CRLF was called missing | mended |
 | [second-eviction-stops-the-log](second-eviction-stops-the-log.md) | A second eviction among four nodes stops the log | **open** |
+| [second-slurm-job-suspends-the-first](second-slurm-job-suspends-the-first.md) | A second Slurm job suspends the guest of the first | mended |
 | [share-misses-mapped-writes](share-misses-mapped-writes.md) | A shared file that was written through a mapping kept its old bytes | mended |
 | [share-misses-writes-in-one-second](share-misses-writes-in-one-second.md) | A shared file that was rewritten within a second kept its old bytes | mended |
 | [shared-container-goes-stale](shared-container-goes-stale.md) | A shared container went stale | mended |
@@ -454,6 +459,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [strangers-record-blocks-recovery](strangers-record-blocks-recovery.md) | Another user's `run.json` hung a recovery | mended |
 | [strangers-record-hangs-list](strangers-record-hangs-list.md) | Another user's pipe hung `list` | mended |
 | [summary-lacks-a-silent-node](summary-lacks-a-silent-node.md) | `--summary` left out a silent member unnoticed | mended |
+| [suspend-crawls-after-a-spill](suspend-crawls-after-a-spill.md) | `suspend` crawls once a guest has spilled | mended |
 | [suspend-during-resume-does-nothing](suspend-during-resume-does-nothing.md) | `suspend` during a `resume` exited with 0 while the guest ran | mended |
 | [suspend-halts-a-renamed-run](suspend-halts-a-renamed-run.md) | A failed suspension halts a run whose folder was renamed | **open** |
 | [suspended-guest-called-frozen](suspended-guest-called-frozen.md) | A suspended guest is called frozen while a lost server is silent | **open** |
@@ -469,6 +475,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [two-losses-freeze-a-tight-guest](two-losses-freeze-a-tight-guest.md) | Two losses freeze a tight guest that was said to survive them | mended |
 | [two-stale-folders-pass-for-proof](two-stale-folders-pass-for-proof.md) | Two stale folders of four passed for proof | mended |
 | [typing-stops-a-background-run](typing-stops-a-background-run.md) | Typing stopped a run in the background | mended |
+| [unlimited-stack-fails-a-fork](unlimited-stack-fails-a-fork.md) | An unlimited stack keeps an x86-64 program from forking | **open** |
 | [unlimited-stack-is-small](unlimited-stack-is-small.md) | An unlimited stack is small for x86-64 programs | mended |
 | [unmounted-proc-ends-emulation](unmounted-proc-ends-emulation.md) | Unmounting a copy of `/proc` ended all emulation | mended |
 | [unmounted-share-looks-empty](unmounted-share-looks-empty.md) | A share that was not mounted again looked empty | mended |

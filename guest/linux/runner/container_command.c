@@ -44,7 +44,7 @@ void hold_commands_mounts(int guests, const char *root) {
 
 // It asks no share's client.
 static bool look(int folder, const char *path, struct statx *file) {
-    return statx(folder, path, AT_EMPTY_PATH | AT_SYMLINK_NOFOLLOW | AT_STATX_DONT_SYNC, STATX_INO, file) == 0;
+    return statx(folder, path, AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, file) == 0;
 }
 
 // The runner still needs its own /dev and /proc. A mount that lies hidden under another has no path.

@@ -42,10 +42,9 @@ fn output_stays_protected_through_crashes_in_repairs_and_all_other_faults() {
 
 #[test]
 fn spare_parity_protects_output_when_new_parity_is_given_up() {
-    let coverage = run_all(0..220, Faults::SecondParity, Frames::FickleDisk);
-    assert!(
-        coverage.frozen_for_good == 0 && coverage.failed_claims > 0 && coverage.outputs_on_spare_parity > 0
-    );
+    let coverage = run_all(0..420, Faults::SecondParity, Frames::FickleDisk);
+    assert_eq!(coverage.frozen_for_good, 0);
+    assert!(coverage.failed_claims > 0 && coverage.outputs_on_spare_parity > 0);
 }
 
 #[test]

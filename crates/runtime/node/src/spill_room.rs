@@ -53,6 +53,8 @@ pub(crate) struct Claim {
     can_fail_over: bool,
     /// Whoever waits to save a share of the view. It hears of each step in giving room back, and is dropped after the last.
     saver: Option<SyncSender<()>>,
+    /// The most that the sharers' shares take together.
+    share_pages: u64,
 }
 
 impl Claim {
@@ -63,13 +65,15 @@ impl Claim {
         for parity in view.inheritances.iter().map(|it| &it.from).filter(|it| it.holder == me.id) {
             inherited.add_parity(view.shape, parity.code, view.shape.slab_pages.into());
         }
+        let sharers = Vec::from_iter(neighbours(me, &view.members).chain([me.id]));
         Self {
             view: view.id,
             planned_pages,
             pages,
             log_pages,
             inherited_log_pages: inherited.log_pages,
-            sharers: neighbours(me, &view.members).chain([me.id]).collect(),
+            share_pages: sharers.iter().filter_map(|&it| view.room(it)).map(|it| it.snapshot_pages()).sum(),
+            sharers,
             filled_node: view.replica(me.id).filter(|it| !it.seeded).map(|it| it.node),
             can_fail_over: view.shape.protect,
             saver: None,
@@ -228,6 +232,10 @@ impl SpillRoom {
             if is_new {
                 engine.handle_claim(claim.view, was_met && !is_unfit);
             }
+            // Frames are given back one by one, which is slow, so a saver that has room twice over does not wait for that.
+            claim
+                .saver
+                .take_if(|_| self.free_bytes(owed_bytes()) / 2 > claim.share_pages * PAGE_BYTES as u64);
             let pause = if claim.give_back(&pool, file) { Duration::ZERO } else { INTERVAL };
             for next in claims.recv_timeout(pause).into_iter().chain(claims.try_iter()) {
                 // A saver may come after its view has ended.
