@@ -25,7 +25,7 @@ A review of the changed tests found seven weaker. Four were restored. These stay
 
 ## The outside check
 
-All 88 scenarios ran on 806d855f with seed 630417, on four cores each, beside other tests on the machine's other cores. Of the promises, 157 held through 336 faults, and 9 broke. None of those is about a wrong answer or a lost write.
+All 88 scenarios ran on 736b5b27 with seed 630417, on four cores each, beside other tests on the machine's other cores. Of the promises, 157 held through 336 faults, and 9 broke. None of those is about a wrong answer or a lost write.
 
 | Broken | How |
 |---|---|
