@@ -263,6 +263,11 @@ impl Board {
         }
     }
 
+    /// No output has been released since then, so the console's patience begins anew, unless it had run out already.
+    pub fn excuse_client(&mut self, since: GuestTime) {
+        self.terminal.excuse_client(since);
+    }
+
     /// Offers the guest an Ethernet frame. Returns false if it was dropped, as too long or one too many.
     pub fn handle_frame(&mut self, frame: &[u8]) -> bool {
         let fits = frame.len() <= MAX_FRAME_BYTES && self.outside.frames_in.has_room();

@@ -88,6 +88,10 @@ impl Terminal {
         }
     }
 
+    pub fn excuse_client(&mut self, since: GuestTime) {
+        self.client.absent_from.take_if(|absent_from| *absent_from > since);
+    }
+
     pub fn deadline(&self) -> Option<GuestTime> {
         self.client.absent_from.filter(|_| self.blocked)
     }

@@ -59,6 +59,8 @@ struct State {
     committed: Mark,
     at_cut: Mark,
     gate: Gate,
+    /// Since when the gate has been closed.
+    closed_at: Option<GuestTime>,
     next_disk_request: u64,
     alarm: Option<GuestTime>,
     pressure: Pressure,
@@ -74,8 +76,9 @@ impl Devices {
         let released = Mark { input: committed.input, ..Mark::default() };
         let is_open = node.view.resume.is_none() || node.view.shape.tolerance.unprotected_output;
         let gate = if is_open { Gate::Open } else { Gate::AwaitsCommit };
+        let closed_at = (!is_open).then(|| node.now());
         let mut state =
-            State { board, released, committed, at_cut, gate, next_disk_request, alarm, pressure };
+            State { board, released, committed, at_cut, gate, closed_at, next_disk_request, alarm, pressure };
         state.release();
         let (is_scheduled, pins, output_waits, exchange_waits, pressing_output_waits, halt_waits) =
             Default::default();
@@ -144,6 +147,7 @@ impl Devices {
             |board: &Board| (StreamId::ALL.map(|it| board.input_room(it)), board.fs_requests_made());
         let before = for_client(&state.board);
 
+        state.excuse_client();
         let progress = state.board.advance(wiring, node.now());
         pins.into_iter().for_each(|page| wiring.unpin(page));
         match progress {
@@ -200,7 +204,13 @@ impl Devices {
     /// The log has said whether output may leave.
     pub fn set_gate(&self, node: &LocalNode, gate: Gate, wiring: &mut impl Wiring) {
         let state = &mut *self.state.lock();
+        state.excuse_client();
         state.gate = gate;
+        if gate != Gate::Open {
+            state.closed_at.get_or_insert_with(|| node.now());
+        } else if state.closed_at.take().is_some() {
+            self.schedule(node);
+        }
         self.release(node, state, wiring);
     }
 
@@ -252,6 +262,11 @@ impl Devices {
 }
 
 impl State {
+    /// A client cannot acknowledge what waits at the gate.
+    fn excuse_client(&mut self) {
+        self.closed_at.into_iter().for_each(|since| self.board.excuse_client(since));
+    }
+
     /// Releases what has been committed, as far as the gate allows. Says whether that is anything new.
     fn release(&mut self) -> bool {
         let is_open = self.gate == Gate::Open || self.board.halt(&self.committed) == Some(Halt::DiskFailed);

@@ -38,6 +38,8 @@ const MAX_CLOSING: usize = 256;
 const FRAMES_PER_ROUND: usize = 32;
 /// How often a silent guest is asked for, while TCP waits for it, and how often a failed accept is retried.
 const RETRY: Duration = Duration::from_millis(250);
+/// How often a silent guest is shown that its connections live.
+const SIGN_OF_LIFE: Duration = Duration::from_secs(10);
 const FAREWELL: Duration = Duration::from_secs(2);
 
 pub struct Port {
@@ -63,6 +65,7 @@ pub struct Gateway {
     closing: Vec<(u16, SocketHandle)>,
     last_port: u16,
     asked_for_guest: Instant,
+    showed_life: Instant,
     /// Set once the `Forwarder` has been dropped.
     stopping_since: Option<Instant>,
     /// Whether it holds anything for a caller.
@@ -103,6 +106,7 @@ impl Gateway {
             closing: Vec::new(),
             last_port: rand::random_range(GATEWAY_PORTS),
             asked_for_guest: Instant::now(),
+            showed_life: Instant::now(),
             stopping_since: None,
             is_owing: Arc::default(),
             has_new_session: Arc::default(),
@@ -244,9 +248,13 @@ impl Gateway {
 
     /// Asks for the guest if TCP is waiting on a stopped clock, and says how long to sleep.
     fn prepare_to_sleep(&mut self) -> Option<Duration> {
+        if self.clock.is_stopped() && self.showed_life.elapsed() >= SIGN_OF_LIFE {
+            self.wire.show_life();
+            self.showed_life = Instant::now();
+        }
         let Some(delay) = self.interface.poll_delay(self.clock.now(), &self.sockets) else {
             let has_work = self.stopping_since.is_some() || self.ports.iter().any(|port| port.may_accept);
-            return has_work.then_some(RETRY);
+            return has_work.then_some(RETRY).or((!self.connections.is_empty()).then_some(SIGN_OF_LIFE));
         };
         if !self.clock.is_stopped() || delay == smoltcp::time::Duration::ZERO {
             return Some(Clock::real(delay).min(RETRY));

@@ -128,6 +128,16 @@ impl Recovery {
         frames
     }
 
+    /// Frames that the guest's TCP takes for a sign of life, whatever it has received of the rest. One beyond a closed window is none.
+    pub fn signs_of_life(&self) -> Vec<Frame> {
+        let mut frames = Vec::new();
+        for flow in self.flows.values().filter(|flow| flow.received().is_some()) {
+            frames.push(flow.acknowledgment(flow.sent, &[]));
+            frames.extend((flow.acknowledged < flow.sent).then(|| flow.probe()));
+        }
+        frames
+    }
+
     /// Reports for the connections that lack bytes of the guest's. smoltcp must have acknowledged all that it has.
     pub fn poll_reports(&mut self) -> Vec<Frame> {
         let mut frames = Vec::new();
@@ -161,13 +171,18 @@ impl Flow {
 
     /// A keep-alive with one old byte (RFC 9293, 3.8.4). Linux rations its answers to an empty one.
     fn probe(&self) -> Frame {
+        self.acknowledgment(self.acknowledged - 1, &[0])
+    }
+
+    /// The latest acknowledgment again, in a segment that begins at `start`.
+    fn acknowledgment(&self, start: TcpSeqNumber, payload: &[u8]) -> Frame {
         let (ip, _) = self.latest();
-        let mut bytes = [&ip.payload()[..TCP_HEADER_LEN], &[0]].concat();
+        let mut bytes = [&ip.payload()[..TCP_HEADER_LEN], payload].concat();
         let mut tcp = TcpPacket::new_unchecked(&mut bytes);
         tcp.set_header_len(TCP_HEADER_LEN as u8);
         tcp.clear_flags();
         tcp.set_ack(true);
-        tcp.set_seq_number(self.acknowledged - 1);
+        tcp.set_seq_number(start);
         tcp.fill_checksum(&ip.src_addr().into(), &ip.dst_addr().into());
         self.frame(IpProtocol::Tcp, &bytes)
     }

@@ -42,6 +42,11 @@ impl Wire {
         self.recovery.poll_reports().iter().for_each(|frame| (self.to_guest)(frame));
     }
 
+    /// The guest's keepalives may be waiting at the gate, so their answers are sent unasked.
+    pub fn show_life(&mut self) {
+        self.recovery.signs_of_life().iter().for_each(|frame| (self.to_guest)(frame));
+    }
+
     /// Sends something that any guest with a network answers.
     pub fn ask_for_guest(&mut self) {
         let mac = EthernetAddress(self.station.mac());

@@ -84,6 +84,21 @@ fn absent_client_stalls_the_guest_once_and_the_offset_shows_what_it_missed() {
 }
 
 #[test]
+fn client_that_is_given_nothing_is_not_absent_unless_it_was_before() {
+    let mut rig = rig_with_full_console();
+    assert_eq!(rig.request(1, CHUNK), None);
+    rig.now.0 = 5 * CONSOLE_PATIENCE_TICKS;
+    rig.board.excuse_client(GuestTime(CONSOLE_PATIENCE_TICKS - 1));
+    rig.settle();
+    assert_eq!((printed(&rig).offset, rig.replies.len()), (0, 0));
+
+    rig.now.0 += CONSOLE_PATIENCE_TICKS;
+    rig.board.excuse_client(rig.now);
+    rig.settle();
+    assert_eq!((printed(&rig).offset, rig.replies.len()), (1 << 16, 1));
+}
+
+#[test]
 fn sbi_console_reads_what_is_there_and_refuses_wild_buffers() {
     for mut rig in Rig::in_all_weathers() {
         rig.board.handle_input(StreamId::Console, 0, b"hello");
