@@ -16,3 +16,17 @@ Three details came from reading. A new view gave the clock a lease of two second
 so a node that joins or resumes at a closed gate stops at once. And a job whose disks have failed is halted by its devices, so a failed request gives them another five seconds.
 
 **Cost.** A guest with no parity to spare does no work during the rest of a long repair, where it used to compute in silence. Its clock falls behind by as much, as in a freeze.
+
+## A repair no longer stops it
+
+That cost was too high. A repair at full size takes minutes, in which an assembler that prints nothing has no reason to wait, and the review's own script failed, since its `sleep` ended 145 s late.
+
+| Option | Verdict |
+|---|---|
+| Stop the vCPUs, and let the clock run. | Not built. Every timeout would fire at once on waking, in programs that had had no time. |
+| Let the clock catch up afterwards. | Not built. It would have to run over three times too fast. |
+| Stop only while something of the guest's waits. | Not built. Only the devices' node knows that, and a keepalive is such a thing. |
+| Stop after five seconds only where an operator must act, and after ten minutes of a repair. | Chosen. Linux gives up on unacknowledged bytes after fifteen. |
+
+So the two timeouts that are spanvm's own had to learn of the gate after all: [the console's](bugs/held-console-is-dropped.md) and [the keepalives](bugs/long-repair-ends-exec.md).
+A program's own timeout on a disk or a caller sees a repair as it would see a slow disk or network, as at f15e914.

@@ -6,8 +6,8 @@
 
 **Cause.** Output that waits at the gate is not acknowledged, and ten seconds of that were taken for an absent client.
 
-**Fix.** After five seconds at a closed gate, [the guest and its clock stop](../stopping-at-the-gate.md).
+**Fix.** The console's patience does not run while the gate is closed. A wait for room also [stops the guest and its clock](../stopping-at-the-gate.md).
 
-**Cost.** As in that account.
+**Cost.** A vCPU that writes to a full console waits for the whole repair.
 
-**Test.** In `tests/defects/protection`, `held-console-is-dropped` and `guest-times-out-at-the-gate`.
+**Test.** In `tests/defects/protection`, `held-console-is-dropped` and `guest-times-out-at-the-gate`, and `client_that_is_given_nothing_is_not_absent_unless_it_was_before`.

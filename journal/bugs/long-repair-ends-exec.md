@@ -6,9 +6,9 @@
 
 **Cause.** Its keepalives waited at the gate, and the guest gave the connection up.
 
-**Fix.** After five seconds at a closed gate, [the guest and its clock stop](../stopping-at-the-gate.md).
+**Fix.** The client's end of each connection shows a silent guest every ten seconds that it lives, and needs no answer. Input is not held at the gate, so the guest's keepalives never run out.
+A first fix [stopped the guest and its clock](../stopping-at-the-gate.md) after five seconds, and so a `sleep 160` took 305 s.
 
-**Cost.** As in that account.
+**Cost.** One frame for each open connection in ten seconds, while the guest is silent.
 
-**Test.** `tests/defects/protection/guest-times-out-at-the-gate` reads the guest's clock through an `exec` that spans the wait.
-`long-repair-ends-exec` beside it holds a silent `exec` for 150 s. As the review wrote it, that script gave a `sleep 160` in the guest 200 s to end, which a clock that stops cannot meet, so **it still fails in that form**. Here its command waits for a file.
+**Test.** `tests/defects/protection/long-repair-ends-exec`, as the review wrote it. `guest-times-out-at-the-gate` beside it has a wait for room.

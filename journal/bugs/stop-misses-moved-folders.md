@@ -6,6 +6,9 @@
 
 **Cause.** With `--state`, `target` in the command line drops the addresses and the key, and `recover-disk` never reads them.
 
-**Still open.** They should use what is named, as `resume` does. Until then, resume the guest first, or use `--from`.
+**Fix.** Every command that acts on a state folder also calls the addresses that are named beside it, and `recover-disk` takes `--cluster` and `--config`.
+A cluster with another key is ignored as before, since its nodes would count as silent members.
 
-**Test.** `tests/defects/stored/stop-misses-moved-folders`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `tests/defects/stored/stop-misses-moved-folders`.

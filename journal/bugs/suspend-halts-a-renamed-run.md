@@ -6,6 +6,10 @@
 
 **Cause.** Nodes use their open replicas, but make new files under the old path, which confinement refuses. The attempt begins a view that no replica can record, and that counts as a failure of every disk.
 
-**Still open.** Nodes could make their files through the folder that they have open. Until then, suspend a guest before you move its folder.
+**Fix.** A node keeps its folder open, and asks the kernel for that folder's name whenever it makes a file (`disk/whereabouts.rs`). So a failover after the rename is mended too.
+To work in the folder by relative paths would have been shorter, but messages would no longer say which server's folder is full.
+A replica's file that is removed after a rename still cannot be put back, and the replica is given up.
 
-**Test.** `tests/defects/stored/suspend-halts-a-renamed-run`, which is expected to fail.
+**Cost.** One `readlink` for each file that is made, and none for a write.
+
+**Test.** `tests/defects/stored/suspend-halts-a-renamed-run`.

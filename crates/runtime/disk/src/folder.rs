@@ -18,12 +18,14 @@ use crate::layout::{self, at};
 use crate::paced_file::{Access, PacedFile};
 use crate::pulse::Pulse;
 use crate::share::{may_have_share, remove_share_with_copy, spend_share_with_copy};
-use crate::{Catalog, Edit, Error, Extents, RemovedCopy, RunId, Seal, Stamp, Storage, ViewRecord};
+use crate::{
+    Catalog, Edit, Error, Extents, RemovedCopy, RunId, Seal, Stamp, Storage, ViewRecord, Whereabouts,
+};
 
 /// One life of a node's folder.
 #[derive(Debug)]
 pub struct Folder {
-    path: PathBuf,
+    place: Whereabouts,
     me: NodeId,
     pulse: Pulse,
     copy: Option<OpenCopy>,
@@ -37,7 +39,8 @@ pub struct Folder {
 #[derive(Debug)]
 struct OpenCopy {
     seal: Seal,
-    path: PathBuf,
+    /// Where the node's folder was when the images were opened.
+    opened_in: PathBuf,
     images: Vec<Image>,
     /// The node's folder. A copy that is moved along with it has lost nothing.
     folder: File,
@@ -48,7 +51,7 @@ impl Folder {
     pub fn new(path: &Path, me: NodeId) -> Self {
         layout::survive_file_size_limit();
         Self {
-            path: path.to_owned(),
+            place: Whereabouts::of(path),
             me,
             pulse: Pulse::new(),
             copy: None,
@@ -81,13 +84,14 @@ impl Folder {
     /// Opens the copy that this life of the node imported before boot, and says whether there is one.
     pub fn open_import(&mut self) -> Result<bool, Error> {
         let is_mine = |seal: &Seal| seal.node == self.me && seal.born == ViewId::default();
-        let mut imports = layout::sealed_copies(&self.path)?.into_iter().filter(|(_, seal)| is_mine(seal));
+        let mut imports =
+            layout::sealed_copies(&self.place.path())?.into_iter().filter(|(_, seal)| is_mine(seal));
         let Some((path, seal)) = imports.next() else { return Ok(false) };
         if let Some((_, other)) = imports.next() {
             return Err(Error::SeveralRuns(format!("{}, {}", seal.catalog.run, other.catalog.run)));
         }
         self.copy = Some(
-            OpenCopy::open(&self.path, path.clone(), seal, Access::Write, &self.pulse)
+            OpenCopy::open(&self.place.path(), seal, Access::Write, &self.pulse)
                 .map_err(Error::on("open", &path))?,
         );
         Ok(true)
@@ -95,8 +99,9 @@ impl Folder {
 
     /// The content of a disk of the open copy, unchecked.
     pub(crate) fn extents(&self, serial: &str) -> Result<Extents, Error> {
-        let path =
-            |copy: &OpenCopy| Some(layout::image_path(&copy.path, copy.seal.catalog.position(serial)?));
+        let path = |copy: &OpenCopy| {
+            Some(layout::image_path(&self.path_of(copy), copy.seal.catalog.position(serial)?))
+        };
         Extents::open(&self.copy.as_ref().and_then(path).ok_or_else(|| Error::NoCopy(serial.to_owned()))?)
     }
 
@@ -104,9 +109,9 @@ impl Folder {
     pub(crate) fn tie_to_share(&mut self, view: ViewId) -> Result<(), Error> {
         self.share_view = Some(view);
         let Some(own) = &self.copy else { return Ok(()) };
-        for other in
-            layout::copies(&self.path, own.seal.catalog.run)?.iter().filter(|&path| *path != own.path)
-        {
+        let folder = self.place.path();
+        let own_path = layout::copy_path(&folder, &own.seal);
+        for other in layout::copies(&folder, own.seal.catalog.run)?.iter().filter(|&path| *path != own_path) {
             layout::remove_copy(other, &self.pulse).map_err(Error::on("remove", other))?;
         }
         Ok(())
@@ -119,7 +124,7 @@ impl Folder {
             .is_some_and(|(share_view, record)| record.id > share_view)
         {
             let run = self.copy().seal.catalog.run;
-            spend_share_with_copy(&self.path, run)?;
+            spend_share_with_copy(&self.place.path(), run)?;
             self.share_view = None;
         }
         Ok(self.copy())
@@ -129,22 +134,26 @@ impl Folder {
         self.copy.as_mut().expect("a copy is open")
     }
 
+    fn path_of(&self, copy: &OpenCopy) -> PathBuf {
+        layout::copy_path(&self.place.path(), &copy.seal)
+    }
+
     fn close_copy(&mut self) {
         self.copy = None;
         self.lacks_files.store(false, Ordering::SeqCst);
     }
 
     fn remove_copies(&self, run: RunId) -> io::Result<()> {
-        let copies = layout::copies(&self.path, run).map_err(io::Error::other)?;
+        let copies = layout::copies(&self.place.path(), run).map_err(io::Error::other)?;
         copies.iter().try_for_each(|copy| layout::remove_copy(copy, &self.pulse))
     }
 
     fn create_copy(&self, path: &Path, seal: Seal, used_bytes: u64) -> io::Result<OpenCopy> {
-        remove_share_with_copy(&self.path, seal.catalog.run)?;
+        remove_share_with_copy(&self.place.path(), seal.catalog.run)?;
         self.remove_copies(seal.catalog.run)?;
         layout::create_directory(path)?;
         check_room(path, used_bytes)?;
-        OpenCopy::open(&self.path, path.to_owned(), seal, Access::Create, &self.pulse)
+        OpenCopy::open(&self.place.path(), seal, Access::Create, &self.pulse)
     }
 }
 
@@ -160,10 +169,16 @@ fn check_room(path: &Path, used_bytes: u64) -> io::Result<()> {
 }
 
 impl OpenCopy {
-    fn open(folder: &Path, path: PathBuf, seal: Seal, access: Access, pulse: &Pulse) -> io::Result<Self> {
+    fn open(folder: &Path, seal: Seal, access: Access, pulse: &Pulse) -> io::Result<Self> {
+        let path = layout::copy_path(folder, &seal);
         let disks = seal.catalog.disks.iter().enumerate();
         let images = disks.map(|(disk, spec)| Image::open(&path, disk, spec.bytes, access, pulse));
-        Ok(Self { images: images.collect::<io::Result<_>>()?, seal, path, folder: File::open(folder)? })
+        Ok(Self {
+            images: images.collect::<io::Result<_>>()?,
+            seal,
+            opened_in: folder.to_owned(),
+            folder: File::open(folder)?,
+        })
     }
 }
 
@@ -174,7 +189,7 @@ impl Storage for Folder {
         if self.copy.as_ref().is_some_and(|copy| copy.folder.metadata().is_ok_and(|it| it.nlink() == 0)) {
             self.lacks_files.store(true, Ordering::SeqCst);
         }
-        let path = layout::record_path(&self.path, run, self.me);
+        let path = layout::record_path(&self.place.path(), run, self.me);
         // A failover has little patience, and three slow syncs must not look like one that hangs.
         layout::create_directory(layout::parent(&path)).map_err(at(&path))?;
         self.pulse.beat();
@@ -189,24 +204,25 @@ impl Storage for Folder {
 
     fn begin_copy(&mut self, seal: Seal, used_bytes: u64) -> io::Result<()> {
         self.close_copy();
-        let path = layout::copy_path(&self.path, &seal);
+        let path = layout::copy_path(&self.place.path(), &seal);
         self.copy = Some(self.create_copy(&path, seal, used_bytes).map_err(at(&path))?);
         Ok(())
     }
 
     fn seal_copy(&mut self) -> io::Result<()> {
-        let copy = self.copy();
-        let path = layout::seal_path(&copy.path);
+        let (folder, copy) = (self.place.path(), self.copy());
+        let path = layout::seal_path(&layout::copy_path(&folder, &copy.seal));
         copy.images.iter_mut().flat_map(Image::files).for_each(PacedFile::keep_writes);
         // The images' names must be durable before the seal's can be.
         layout::sync_parent(&path).and_then(|()| copy.seal.store(&path)).map_err(at(&path))
     }
 
     fn restore_copy(&mut self) -> io::Result<()> {
-        let Some(OpenCopy { seal, path, images, folder }) = &mut self.copy else { return Ok(()) };
+        let Some(OpenCopy { seal, opened_in, images, folder }) = &mut self.copy else { return Ok(()) };
         images.iter().try_for_each(Image::check_files)?;
+        let path = &layout::copy_path(opened_in, seal);
         let name =
-            |path: &Path| path.strip_prefix(&self.path).expect("a copy is in its node's folder").to_owned();
+            |path: &Path| path.strip_prefix(&*opened_in).expect("a copy is in its node's folder").to_owned();
         let find = |path: &Path| {
             layout::if_present(statat(&*folder, name(path), AtFlags::empty()).map_err(Into::into))
                 .map_err(at(path))
@@ -225,14 +241,15 @@ impl Storage for Folder {
         let is_damaged = openat(&*folder, name(&seal_path), OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())
             .is_ok_and(|file| !Seal::read(File::from(file)).is_ok_and(|found| found == *seal));
         let has_seal = !is_damaged && find(&seal_path)?.is_some();
-        if find(&layout::record_path(&self.path, run, self.me))?.is_none()
+        if find(&layout::record_path(opened_in, run, self.me))?.is_none()
             && let Some(record) = self.record.clone()
         {
             self.record_view(run, &record)?;
         }
         if !has_seal {
             self.lacks_files.store(true, Ordering::SeqCst);
-            layout::create_directory(&self.copy().path).and_then(|()| self.seal_copy())?;
+            layout::create_directory(&layout::copy_path(&self.place.path(), &self.copy().seal))
+                .and_then(|()| self.seal_copy())?;
         }
         self.lacks_files.store(false, Ordering::SeqCst);
         Ok(())
@@ -244,8 +261,8 @@ impl Storage for Folder {
 
     fn unseal_copy(&mut self) {
         let Some(copy) = &self.copy else { return };
-        if !may_have_share(&self.path, copy.seal.catalog.run)
-            && let Err(error) = layout::remove_seal(&copy.path)
+        if !may_have_share(&self.place.path(), copy.seal.catalog.run)
+            && let Err(error) = layout::remove_seal(&self.path_of(copy))
         {
             tracing::warn!("a stale copy of the disks keeps its seal: {error}");
         }
@@ -253,7 +270,7 @@ impl Storage for Folder {
 
     fn free_copies(&mut self, run: RunId) {
         self.close_copy();
-        if !may_have_share(&self.path, run)
+        if !may_have_share(&self.place.path(), run)
             && let Err(error) = self.remove_copies(run)
         {
             tracing::warn!("a stale copy of the disks stays: {error}");
@@ -262,8 +279,9 @@ impl Storage for Folder {
 
     fn abandon_copy(&mut self) {
         let Some(copy) = self.copy.take() else { return };
-        if let Err(error) = layout::remove_copy(&copy.path, &self.pulse) {
-            tracing::warn!("cannot remove {}: {error}", copy.path.display());
+        let path = self.path_of(&copy);
+        if let Err(error) = layout::remove_copy(&path, &self.pulse) {
+            tracing::warn!("cannot remove {}: {error}", path.display());
         }
     }
 

@@ -44,6 +44,7 @@ mod sparse;
 mod stamp;
 mod storage;
 mod transfer;
+mod whereabouts;
 
 pub use catalog::{Catalog, CopySize, DiskSpec, RunId};
 pub use disks::Disks;
@@ -65,3 +66,4 @@ pub use sparse::{Extent, Extents};
 pub use stamp::{FlushNumber, Stamp};
 pub use storage::{Damage, Edit, Seal, Span, Storage, ViewRecord};
 pub use transfer::{Export, Import, Target};
+pub use whereabouts::Whereabouts;

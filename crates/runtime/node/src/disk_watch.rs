@@ -125,8 +125,8 @@ fn is_fit(node: &Node, guest: &Guest) -> bool {
     let has_copy = guest.ruling().replicas.iter().any(|replica| replica.node == node.me.id);
     let copy_bytes = guest.disks().copy_bytes();
     let needed = (copy_bytes + copy_bytes / 8).max(node.room_for_replica.load(Relaxed));
-    let has_room = || has_copy || free_disk_bytes(&node.folder.0).is_none_or(|free| free >= needed);
-    guest.disks().is_answering() && has_room() && probe(&node.folder.0.join("probe")).is_ok()
+    let has_room = || has_copy || free_disk_bytes(&node.folder().0).is_none_or(|free| free >= needed);
+    guest.disks().is_answering() && has_room() && probe(&node.folder().0.join("probe")).is_ok()
 }
 
 fn probe(path: &Path) -> io::Result<()> {

@@ -58,7 +58,7 @@ pub(crate) fn serve(node: &Node, client: &mut ClientStream, plan: Plan) -> Resul
         node.start_guest(run, Origin::Boot(BootSpec { view, board, entry, device_tree }, segments), settings);
         return wire::send(client, &Reply::Done);
     }
-    if let Err(error) = spanvm_disk::discard(&node.folder.0, run) {
+    if let Err(error) = spanvm_disk::discard(&node.folder().0, run) {
         tracing::warn!("the disks of a guest that never started stay: {error}");
     }
     node.release();
@@ -124,7 +124,7 @@ pub(crate) fn check_this_server(node: &Node, view: &View, replica_bytes: u64) ->
         file_pages: room.most_file_pages() + log_pages,
         replica_bytes: if is_replica { replica_bytes } else { 0 },
     };
-    let limits = Limits::of_this_process(&node.folder.0);
+    let limits = Limits::of_this_process(&node.folder().0);
     needs.check(&limits).map_err(LoadError::Shortage)?;
     if let Err(shortage) = (Needs { replica_bytes, ..needs }).check(&limits) {
         tracing::warn!("this node could not take over a replica of the disks, since it has {shortage}");
@@ -161,7 +161,7 @@ pub(crate) fn check_joiner(
         file_pages: 0,
         replica_bytes: 0,
     };
-    needs.check(&Limits::of_this_process(&node.folder.0)).map_err(LoadError::Shortage)?;
+    needs.check(&Limits::of_this_process(&node.folder().0)).map_err(LoadError::Shortage)?;
     let Some(server_bytes) = node.options.own_server_bytes() else { return Ok(()) };
     needs
         .check_server(server_bytes, Room::of(*shape, &me, share, true).ram_pages())
@@ -189,9 +189,10 @@ impl<'a> Cargo<'a> {
             promised_bytes: plan.replica_bytes,
         };
         let is_replica = view.replicas.iter().any(|replica| replica.node == node.me.id);
-        let room = free_disk_bytes(&node.folder.0).filter(|_| !is_replica && view.replicas.len() < REPLICAS);
+        let room =
+            free_disk_bytes(&node.folder().0).filter(|_| !is_replica && view.replicas.len() < REPLICAS);
         node.room_for_replica.store(plan.replica_bytes.max(room.unwrap_or(0)), Relaxed);
-        let import = is_replica.then(|| Import::begin(&node.folder.0, node.me.id, catalog)).transpose()?;
+        let import = is_replica.then(|| Import::begin(&node.folder().0, node.me.id, catalog)).transpose()?;
         Ok(Self { node, plan, segments: Vec::new(), import })
     }
 

@@ -53,7 +53,7 @@ struct Lookout<'a> {
 }
 
 pub(crate) fn run(node: &Node) {
-    let remembered: Vec<SocketAddr> = load_json(&node.folder.peers()).unwrap_or_default();
+    let remembered: Vec<SocketAddr> = load_json(&node.folder().peers()).unwrap_or_default();
     let (peers, view, contacts, replaced, unfit_for, troubled_rounds, hopeless_rounds) = Default::default();
     let mut lookout =
         Lookout { node, peers, view, contacts, replaced, unfit_for, troubled_rounds, hopeless_rounds };
@@ -187,7 +187,7 @@ impl Lookout<'_> {
         if self.view.replace(status.roster.view) != Some(status.roster.view) {
             self.replaced.clear();
             self.set_peers(status.roster.members().map(|member| member.address));
-            if let Err(error) = save_json(&self.node.folder.peers(), &self.peers) {
+            if let Err(error) = save_json(&self.node.folder().peers(), &self.peers) {
                 tracing::warn!("cannot note the members' addresses: {error}");
             }
         }

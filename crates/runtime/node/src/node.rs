@@ -9,7 +9,7 @@ use std::{fs, io};
 use parking_lot::Mutex;
 use spanvm_control::folder::{NodeFolder, save_json};
 use spanvm_control::{Activity, Backlog, Description, GuestSettings, Usage};
-use spanvm_disk::RunId;
+use spanvm_disk::{RunId, Whereabouts};
 use spanvm_membership::{Departure, Member};
 use spanvm_transport::{Keys, Transport};
 
@@ -23,7 +23,7 @@ use crate::{account, requests};
 
 pub(crate) struct Node {
     pub me: Member,
-    pub folder: NodeFolder,
+    place: Whereabouts,
     pub keys: Keys,
     pub options: NodeOptions,
     /// Counts sessions. Only the last one goes on.
@@ -100,7 +100,7 @@ impl Node {
         let node = Self {
             me,
             past: Past::of(&folder),
-            folder,
+            place: Whereabouts::of(&folder.0),
             keys,
             options,
             sessions,
@@ -115,6 +115,10 @@ impl Node {
             partings,
         };
         Ok(slot.get_or_init(|| Arc::new(node)).clone())
+    }
+
+    pub fn folder(&self) -> NodeFolder {
+        NodeFolder(self.place.path())
     }
 
     /// Sets an idle node aside for a guest that has not ended, and says whether it could.
@@ -141,9 +145,9 @@ impl Node {
             );
         }
         let (transport, routes) = (self.transport.clone(), self.options.routes.clone());
-        let (folder, is_pinned) = (self.folder.0.clone(), !self.options.cores.is_empty());
+        let (folder, is_pinned) = (self.folder().0, !self.options.cores.is_empty());
         let me = if let Origin::Join(contacts) = &origin { self.among(contacts) } else { self.me };
-        let spill_room = self.options.spill_room(me.budget_pages);
+        let spill_room = self.options.spill_room(self.place.clone(), me.budget_pages);
         match Guest::start(Setup { me, transport, folder, routes, is_pinned, settings, spill_room }, origin) {
             Ok(guest) => self.state.lock().phase = Phase::Guest(run, guest),
             Err(error) => self.part(Parting::Failed(NodeError::Host("make room for the guest", error))),
@@ -152,7 +156,7 @@ impl Node {
 
     /// This node, with the room that its folder would have now beside those of some members.
     pub fn among<'a>(&self, members: impl IntoIterator<Item = &'a Member>) -> Member {
-        let room = self.options.spill_room(self.me.budget_pages);
+        let room = self.options.spill_room(self.place.clone(), self.me.budget_pages);
         Member { spill_pages: room.pages(0, 0, sharers(&self.me, members)), ..self.me }
     }
 
@@ -160,13 +164,13 @@ impl Node {
     pub fn handle_end_of(&self, run: RunId, is_lost: bool) -> bool {
         let mut state = self.state.lock();
         let ended = state.ended.insert((run, is_lost));
-        let note_stop = |()| self.past.note_stopped(&self.folder, run, !is_lost);
-        if let Err(error) = save_json(&self.folder.ended(), ended).and_then(note_stop) {
+        let note_stop = |()| self.past.note_stopped(&self.folder(), run, !is_lost);
+        if let Err(error) = save_json(&self.folder().ended(), ended).and_then(note_stop) {
             tracing::warn!("cannot note the end of run {run}: {error}");
         }
         let is_ours = matches!(state.phase, Phase::Reserved(ours) | Phase::Guest(ours, _) if ours == run);
         if is_ours {
-            let _ = fs::remove_file(self.folder.peers());
+            let _ = fs::remove_file(self.folder().peers());
         }
         is_ours
     }

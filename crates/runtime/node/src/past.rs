@@ -78,7 +78,7 @@ pub(crate) fn watch(node: &Node) {
             let mut saved = save(node, &Vec::from_iter(guests));
             // The guest has outlived a stop that reached too few members.
             if node.past.stopped.contains(&run) {
-                saved = saved.and(node.past.note_stopped(&node.folder, run, false));
+                saved = saved.and(node.past.note_stopped(&node.folder(), run, false));
             }
             if let Err(error) = saved {
                 tracing::warn!("cannot note its part in run {run}: {error}");
@@ -91,12 +91,12 @@ pub(crate) fn watch(node: &Node) {
 }
 
 fn save(node: &Node, guests: &[(RunId, ViewId)]) -> io::Result<()> {
-    let file = File::options().write(true).create(true).truncate(false).open(node.folder.past())?;
+    let file = File::options().write(true).create(true).truncate(false).open(node.folder().past())?;
     file.write_all_at(format!("{:SECTOR_BYTES$}", serde_json::to_string(guests)?).as_bytes(), 0)?;
     // Nobody starts such a node again after a loss of power, and one disk may have a thousand of them.
     if !node.options.once {
         // The next view must not wait behind a slow sync.
-        let folder = File::open(&node.folder.0)?;
+        let folder = File::open(&node.folder().0)?;
         let sync = move || file.sync_all().and_then(|()| folder.sync_all());
         // Linux refuses a new thread while the node starts its next life, and a panic would end that life too.
         std::thread::Builder::new()

@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use spanvm_confinement::Confinement;
 use spanvm_control::folder::{NodeFolder, create_private};
 use spanvm_control::key_file;
+use spanvm_disk::Whereabouts;
 use spanvm_membership::{Departure, Member};
 use spanvm_transport::{KeyError, Keys, VERSION, lengthen_queue};
 use spanvm_units::{NodeId, PAGE_BYTES};
@@ -74,11 +75,11 @@ impl NodeOptions {
         self.memory_bytes().filter(|_| !self.once)
     }
 
-    pub(crate) fn spill_room(&self, budget_pages: u32) -> SpillRoom {
+    pub(crate) fn spill_room(&self, folder: Whereabouts, budget_pages: u32) -> SpillRoom {
         let budget_bytes = u64::from(budget_pages.max(1)) * PAGE_BYTES as u64;
         let budgets_in_ram =
             self.once.then(|| spanvm_capacity::memory_bytes().unwrap_or(u64::MAX) / budget_bytes);
-        SpillRoom { folder: self.state.clone(), budgets_in_ram }
+        SpillRoom { folder, budgets_in_ram }
     }
 
     fn memory_bytes(&self) -> Option<u64> {
@@ -169,7 +170,7 @@ fn live(heritage: Heritage, keys: Keys, listener: TcpListener, me: Member) -> Re
     farewell::block_sigterm().map_err(deaf)?;
     let log = Log::start(&folder.log()).map_err(unwritable)?;
     // Only now is the folder there.
-    let room = options.spill_room(me.budget_pages);
+    let room = options.spill_room(Whereabouts::of(&options.state), me.budget_pages);
     let me = Member { spill_pages: room.pages(0, 0, 1), file_system: room.file_system(), ..me };
     announce(&folder, me, &options).map_err(unwritable)?;
     tracing::info!("node {} listens at {}", me.id, me.address);

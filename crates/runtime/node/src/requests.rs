@@ -56,7 +56,7 @@ fn answer_all(node: &Node, mut client: ClientStream) -> Result<(), WireError> {
                 Reply::Refused(HUNG.into())
             }
             Request::Describe => Reply::Description(Box::new(node.describe())),
-            Request::Room => Reply::Room(spanvm_capacity::free_disk_bytes(&node.folder.0)),
+            Request::Room => Reply::Room(spanvm_capacity::free_disk_bytes(&node.folder().0)),
             Request::Load(plan) => return loading::serve(node, &mut client, *plan),
             Request::Attach { run, view, wanted, client: id, claims } => match guest_of(node, run) {
                 Ok(guest) => {
@@ -87,14 +87,16 @@ fn answer_all(node: &Node, mut client: ClientStream) -> Result<(), WireError> {
                 continue;
             }
             Request::Stop { .. } => Reply::Done,
-            Request::Holdings(run) => Holdings::of(&node.folder.0, run).map_or_else(refusal, Reply::Holdings),
+            Request::Holdings(run) => {
+                Holdings::of(&node.folder().0, run).map_or_else(refusal, Reply::Holdings)
+            }
             Request::ReadCopy { seal, serial, range } => send_copy(node, &mut client, &seal, &serial, range),
             Request::RemovedCopy(run) => {
                 reply(guest_of(node, run).and_then(|guest| send_removed_copy(&guest, &mut client)))
             }
             Request::Discard(run) if guest_of(node, run).is_ok() => refusal("the guest has not ended"),
             Request::Discard(run) => {
-                let sent = wire::send(&mut client, &reply(spanvm_disk::discard(&node.folder.0, run)));
+                let sent = wire::send(&mut client, &reply(spanvm_disk::discard(&node.folder().0, run)));
                 node.farewell.handle_copy_discarded();
                 sent?;
                 continue;
@@ -105,7 +107,7 @@ fn answer_all(node: &Node, mut client: ClientStream) -> Result<(), WireError> {
             Request::Suspend { run, view } => {
                 reply(guest_of(node, run).map(|guest| guest.request_suspension(view, SuspensionStep::Ask)))
             }
-            Request::Share(run) => Reply::Share(ShareReport::of(&node.folder.0, run)),
+            Request::Share(run) => Reply::Share(ShareReport::of(&node.folder().0, run)),
             Request::LoadShare { run, view } => return resuming::serve(node, &mut client, run, view),
             Request::Leave { run, snapshot, last_view } => match guest_of(node, run) {
                 Ok(guest) if resuming::has_gone_on(&guest, snapshot, last_view) => {
@@ -134,7 +136,7 @@ fn answer_all(node: &Node, mut client: ClientStream) -> Result<(), WireError> {
 fn send_copy(node: &Node, client: &mut ClientStream, seal: &Seal, serial: &str, range: Range<u64>) -> Reply {
     let gone = |error: WireError| spanvm_disk::Error::Remote(error.to_string());
     node.farewell.handle_copy_wanted();
-    reply(node.folder.0.read(seal, serial, range, &mut |piece| {
+    reply(node.folder().0.read(seal, serial, range, &mut |piece| {
         node.farewell.handle_copy_wanted();
         wire::send(client, &Reply::Piece(piece)).map_err(gone)
     }))

@@ -111,14 +111,14 @@ fn read_share(
     id: ViewId,
 ) -> Result<(Share, View), ResumeError> {
     let (Manifest { version, node: writer, view, synced }, mut reader) =
-        ShareReader::open(&node.folder.0, run).map_err(ResumeError::Share)?;
+        ShareReader::open(&node.folder().0, run).map_err(ResumeError::Share)?;
     if !RESUMABLE_VERSIONS.contains(&version) || view.id != id {
         return Err(ResumeError::AnotherShare);
     }
     let mut view = Arc::unwrap_or_clone(view);
     view.replace(writer, node.me);
     loading::check_this_server(node, &view, 0)?;
-    let mut share = Share::new(node.me.id, guest::pool(&node.me, &node.folder.0)?, &view);
+    let mut share = Share::new(node.me.id, guest::pool(&node.me, &node.folder().0)?, &view);
     let mut told_at = Instant::now();
     while let Some(record) = reader.read().map_err(ResumeError::Share)? {
         share.load(&record)?;
@@ -128,9 +128,9 @@ fn read_share(
         }
     }
     if view.replicas.iter().any(|replica| replica.node == node.me.id) {
-        let holdings = Holdings::of(&node.folder.0, run)?;
+        let holdings = Holdings::of(&node.folder().0, run)?;
         let copy = holdings.copy_of_share(writer, synced).ok_or(ResumeError::AnotherCopy)?;
-        adopt_copy(&node.folder.0, &copy.seal, node.me.id)?;
+        adopt_copy(&node.folder().0, &copy.seal, node.me.id)?;
     }
     Ok((share, view))
 }

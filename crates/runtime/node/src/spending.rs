@@ -66,7 +66,7 @@ pub(crate) fn watch(node: &Node) {
         if spent.is_none() {
             thread::sleep(RETRY_INTERVAL);
         } else if !snapshot.is_spent && !snapshot.witnesses.contains(&node.me.id) {
-            let share = ShareReport::of(&node.folder.0, run).manifest;
+            let share = ShareReport::of(&node.folder().0, run).manifest;
             let had_share =
                 share.is_some_and(|it| it.view.resume.as_ref().is_some_and(|it| it.epoch == snapshot.epoch));
             guest.request_suspension(status.view, SuspensionStep::Spent { node: node.me.id, had_share });
@@ -77,10 +77,10 @@ pub(crate) fn watch(node: &Node) {
 /// Says whether the folder is now without a current share. The note may fail, or full disks would silence the guest.
 fn spend(node: &Node, run: RunId, view: ViewId) -> bool {
     let warn = |error: &_| tracing::warn!("cannot mark the snapshot of view {view} as spent: {error}");
-    let is_spent = spend_share(&node.folder.0, run).inspect_err(warn).is_ok();
-    if is_spent && let Err(error) = free_spent_share(&node.folder.0, run) {
+    let is_spent = spend_share(&node.folder().0, run).inspect_err(warn).is_ok();
+    if is_spent && let Err(error) = free_spent_share(&node.folder().0, run) {
         tracing::warn!("the spent snapshot of view {view} keeps its room: {error}");
     }
-    let _ = note_spent(&node.folder.0, run, view).inspect_err(warn);
+    let _ = note_spent(&node.folder().0, run, view).inspect_err(warn);
     is_spent
 }

@@ -9,14 +9,14 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::mpsc::{Receiver, SyncSender};
 use std::time::{Duration, Instant};
 
 use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit};
 use spanvm_capacity::free_disk_bytes;
-use spanvm_disk::Disks;
+use spanvm_disk::{Disks, Whereabouts};
 use spanvm_engine::Engine;
 use spanvm_memory::{Pool, SpillFile};
 use spanvm_units::{Load, Member, NodeId, PAGE_BYTES, View, ViewId};
@@ -30,7 +30,7 @@ const SIGNIFICANT_BITS: u32 = 5;
 /// Where a node's spill file is.
 #[derive(Clone)]
 pub(crate) struct SpillRoom {
-    pub folder: PathBuf,
+    pub folder: Whereabouts,
     /// If a client has started the node on its own machine: how many such budgets that machine's RAM would hold.
     pub budgets_in_ram: Option<u64>,
 }
@@ -144,7 +144,7 @@ impl SpillRoom {
     pub fn file_system(&self) -> u32 {
         let machine =
             fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_else(|_| rand::random::<[u8; 16]>().into());
-        let device = fs::metadata(&self.folder).map_or(0, |folder| folder.dev());
+        let device = fs::metadata(&self.folder.path()).map_or(0, |folder| folder.dev());
         crc32fast::hash(&[&machine[..], &device.to_le_bytes()].concat())
     }
 
@@ -175,11 +175,11 @@ impl SpillRoom {
         loop {
             let is_new = answered.replace(claim.view) != Some(claim.view);
             if is_new {
-                fill = claim.filled_node.and_then(|node| Fill::begin(node, disks, &self.folder));
+                fill = claim.filled_node.and_then(|node| Fill::begin(node, disks, &self.folder.path()));
             }
             let (sharers, nodes) = (claim.sharers.len(), claim.sharers.clone());
             let owed_bytes = || {
-                let taken_bytes = fill.as_ref().and_then(|it| it.taken_bytes(disks, &self.folder));
+                let taken_bytes = fill.as_ref().and_then(|it| it.taken_bytes(disks, &self.folder.path()));
                 disks.owed_bytes(&nodes).saturating_sub(taken_bytes.unwrap_or(0))
             };
             let wanted = [(file, claim.pages), (logs, claim.log_pages)]
@@ -251,11 +251,11 @@ impl SpillRoom {
             return Err(Errno::NOSPC.into());
         }
         wanted.into_iter().try_for_each(|(file, bytes)| file.reserve(bytes))?;
-        File::open(&self.folder)?.sync_all()
+        File::open(&self.folder.path())?.sync_all()
     }
 
     fn free_bytes(&self, owed_bytes: u64) -> u64 {
-        free_disk_bytes(&self.folder).unwrap_or(0).saturating_sub(owed_bytes)
+        free_disk_bytes(&self.folder.path()).unwrap_or(0).saturating_sub(owed_bytes)
     }
 
     /// A guest may be larger than the machine that all its nodes are on. It cannot then fill their budgets.

@@ -86,11 +86,11 @@ fn save(
     let _writing = node.share.lock();
     let (id, mut cursor) = (view.id, guest.begin_share(view.id)?);
     guest.make_room_for_share(&view).for_each(|()| _ = pulse.try_send(()));
-    let copies = Holdings::of(&node.folder.0, run)?.copies;
+    let copies = Holdings::of(&node.folder().0, run)?.copies;
     let own = copies.iter().filter(|copy| copy.seal.node == node.me.id);
     let synced = own.map(SealedCopy::synced).max().unwrap_or_default();
     let mut share = ShareWriter::begin(
-        &node.folder.0,
+        &node.folder().0,
         run,
         &Manifest { version: VERSION, node: node.me.id, view, synced },
     )?;

@@ -248,6 +248,8 @@ pub enum Command {
     RecoverDisk {
         #[command(flatten)]
         state: State,
+        #[command(flatten)]
+        cluster: Cluster,
         /// A node's folder to read, in place of --state; name every one that is left
         #[arg(long, value_name = "DIR", requires = "to", conflicts_with = "state")]
         from: Vec<PathBuf>,

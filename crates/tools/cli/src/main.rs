@@ -121,8 +121,9 @@ fn execute(Arguments { command, mut reserved, .. }: Arguments) -> Result<u8> {
             client::Folders { paths: from, run }.recover_disk(&to, leniency(unchecked, stale))?;
             writeln!(io::stdout(), "the disk is in {}", to.display())?;
         }
-        Command::RecoverDisk { state, to, unchecked, stale, .. } => {
-            let file = client::recover_disk(&find(state)?, to.as_deref(), leniency(unchecked, stale))?;
+        Command::RecoverDisk { state, cluster, to, unchecked, stale, .. } => {
+            let file =
+                client::recover_disk(&find_on(state, cluster)?, to.as_deref(), leniency(unchecked, stale))?;
             writeln!(io::stdout(), "the disk is in {}", file.display())?;
         }
         Command::Init { folder, cluster, node_memory } => {
@@ -158,7 +159,12 @@ fn subject(state: State, cluster: Cluster) -> Result<Subject> {
 
 /// For a command that acts. A mistyped state folder must not come to mean whichever guest the cluster has.
 fn target(state: State, cluster: Cluster) -> Result<Subject> {
-    if state.state.is_some() { Ok(Subject::State(find(state)?)) } else { subject(state, cluster) }
+    if state.state.is_some() { Ok(Subject::State(find_on(state, cluster)?)) } else { subject(state, cluster) }
+}
+
+fn find_on(state: State, Cluster { cluster, keys }: Cluster) -> Result<StateFolder> {
+    let state = find(state)?;
+    Ok(if let Some(keys) = keys { state.also_at(cluster, &keys)? } else { state })
 }
 
 fn print(report: &(impl Serialize + Display), json: bool) -> Result<()> {

@@ -113,7 +113,9 @@ impl Subject {
                 let is_lost = survey.has_lost(run.id)
                     && state.run().is_ok_and(|run| run.stage == Stage::Started || run.is_lost);
                 match is_lost {
-                    _ if (is_lost || survey.may_have_moved) && Snapshot::exists(state, &run, is_lost)? => {
+                    _ if (is_lost || survey.may_have_moved || survey.have_all_left(&state.roster()))
+                        && Snapshot::exists(state, &run, is_lost)? =>
+                    {
                         suspended()
                     }
                     true if survey.witnesses.were_all_stopped() => stopped(),
@@ -283,6 +285,13 @@ impl Survey {
 
     pub fn may_have_members(&self) -> bool {
         self.is_loading || self.has_silence
+    }
+
+    /// Whether every member that was last known has answered, and none has the guest, whoever else is silent.
+    pub fn have_all_left(&self, last_known: &Roster) -> bool {
+        let mut members = last_known.members().peekable();
+        let have_answered = members.peek().is_some() && members.all(|it| self.answered.contains(&it.address));
+        have_answered && self.best.is_none() && !self.is_loading && self.has_silence
     }
 
     /// Whether no guest is to be found, although no node knows of this one's end.

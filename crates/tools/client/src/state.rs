@@ -33,6 +33,8 @@ const MOST_RUN_BYTES: usize = 64 << 20;
 #[derive(Clone, Debug)]
 pub struct StateFolder {
     path: PathBuf,
+    /// More addresses at which its cluster's nodes may be, and the folder with their keys.
+    named_cluster: Option<(Vec<SocketAddr>, PathBuf)>,
 }
 
 /// What was asked for, as far as it matters after the boot. Its paths are absolute.
@@ -161,7 +163,7 @@ impl StateFolder {
         for home in temporary_homes() {
             let entries = fs::read_dir(&home).and_then(Iterator::collect::<io::Result<Vec<_>>>);
             for entry in if_present(entries).map_err(Error::file("read", &home))?.into_iter().flatten() {
-                let state = Self { path: entry.path() };
+                let state = Self::new(entry.path());
                 runs.extend(state.look_for_run()?.map(|run| (state, run)));
             }
         }
@@ -199,7 +201,23 @@ impl StateFolder {
     }
 
     fn at(path: &Path) -> Result<Self, Error> {
-        Ok(Self { path: std::path::absolute(path).map_err(Error::file("use", path))? })
+        Ok(Self::new(std::path::absolute(path).map_err(Error::file("use", path))?))
+    }
+
+    fn new(path: PathBuf) -> Self {
+        Self { path, named_cluster: None }
+    }
+
+    /// Looks for the nodes at these addresses too, in case their folders have moved. A cluster with another key is ignored.
+    pub fn also_at(self, addresses: Vec<SocketAddr>, keys: &Path) -> Result<Self, Error> {
+        let keys = std::path::absolute(keys).map_err(Error::file("use", keys))?;
+        let read = |folder: &Path| fs::read(spanvm_control::key_file(folder)).ok();
+        let is_ours =
+            |run: Run| !run.is_local() && read(&run.keys).is_none_or(|own| Some(own) == read(&keys));
+        Ok(Self {
+            named_cluster: self.run_if_any()?.is_some_and(is_ours).then_some((addresses, keys)),
+            ..self
+        })
     }
 
     /// Where it is.
@@ -236,10 +254,16 @@ impl StateFolder {
             };
             io::Result::Ok(serde_json::from_slice(&trusted::read(&file, MOST_RUN_BYTES)?)?)
         };
-        let run: Run = load().map_err(|error| match error.kind() {
+        let mut run: Run = load().map_err(|error| match error.kind() {
             io::ErrorKind::NotFound => Error::NoRun(self.path.clone()),
             _ => Error::file("read", &path)(error),
         })?;
+        if let (Nodes::Cluster(known), Some((named, keys))) = (&mut run.nodes, &self.named_cluster) {
+            known.extend(Vec::from_iter(named.iter().filter(|address| !known.contains(address))));
+            if !run.keys.exists() {
+                run.keys.clone_from(keys);
+            }
+        }
         // The folder may have been moved, with the key in it.
         Ok(if run.is_local() { Run { keys: self.keys(), ..run } } else { run })
     }
@@ -260,7 +284,7 @@ impl StateFolder {
 
     /// Where the record of a local run was last saved, by the path of the keys in it.
     pub(crate) fn original(&self) -> Option<Self> {
-        Some(Self { path: self.look_for_run().ok()??.keys.parent()?.to_owned() })
+        Some(Self::new(self.look_for_run().ok()??.keys.parent()?.to_owned()))
     }
 
     pub(crate) fn save_run(&self, run: &Run) -> Result<(), Error> {

@@ -101,6 +101,12 @@ impl Target {
                 None if self.is_being_loaded() => wait.explain("for the guest to be loaded; Ctrl-C gives up"),
                 None if shut_out.read() > REFUSALS => return Err(Error::OutOfReach),
                 None if survey.may_have_members() => {
+                    if let Subject::State(state) = &self.subject
+                        && survey.have_all_left(&state.roster())
+                        && Snapshot::exists(state, &state.run()?, false)?
+                    {
+                        return Err(Error::Suspended(state.path().to_owned()));
+                    }
                     wait.explain("for a member of the guest to answer; Ctrl-C gives up")
                 }
                 None => return self.check_not_suspended(&survey).and(Err(Error::Ended)),
