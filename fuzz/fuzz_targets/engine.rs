@@ -3,17 +3,17 @@
 #![no_main]
 
 mod damage;
-mod small_guest;
 #[allow(dead_code)]
-mod three_engines;
+mod engines;
+#[allow(dead_code)]
+mod small_guest;
 
 use damage::Edit;
-use spanvm_engine::LineUse;
-use three_engines::{Cluster, allow_deliberate_stop};
+use engines::{Cluster, Settings, allow_deliberate_stop};
 
-libfuzzer_sys::fuzz_target!(init: allow_deliberate_stop(), |input: (bool, u8, Vec<Edit>)| {
-    let (uses_lines, sound_messages, edits) = input;
-    let mut cluster = Cluster::boot(3, if uses_lines { LineUse::Eager } else { LineUse::Never });
+libfuzzer_sys::fuzz_target!(init: allow_deliberate_stop(), |input: (Settings, u8, Vec<Edit>)| {
+    let (settings, sound_messages, edits) = input;
+    let mut cluster = Cluster::boot(3, settings);
     cluster.pass(sound_messages.into());
     cluster.damage_next(&edits, 0);
 });

@@ -240,3 +240,41 @@ impl Log {
         self.raft.mut_store().applied = entry.index;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use spanvm_units::{Epoch, Member, Shape};
+
+    use super::*;
+    use crate::leader::Leader;
+    use crate::stagings::Stagings;
+    use crate::{Staged, first_view};
+
+    /// A log with one voter would take a commit at once, and the guest would be called protected although that node holds its only vote.
+    #[test]
+    fn leader_proposes_no_commit_until_the_right_members_vote() {
+        let member = |id| Member {
+            id: NodeId(id),
+            address: ([127, 0, 0, 1], id as u16).into(),
+            pid: id,
+            budget_pages: 1 << 20,
+            spill_pages: u32::MAX,
+            file_system: 0,
+        };
+        let view = first_view(Shape::new(3, 1 << 16, 3, true), (1..=3).map(member).collect()).unwrap();
+        let mut stagings = Stagings::default();
+        (1..=3).for_each(|id| stagings.record(NodeId(id), view.id, Epoch(1), Staged::default()));
+        let roles = ConfState::from((vec![1], vec![2, 3]));
+        let mut log = Log::over(NodeId(1), Store::founded(Ledger::new(view.into()), roles));
+        log.raft.campaign().unwrap();
+        log.work(&mut Outbox::default());
+        let entries = log.raft.raft.raft_log.last_index();
+        Leader::new(log.term()).keep_log(&mut log, &stagings);
+        assert!(log.is_leader() && log.raft.raft.has_pending_conf());
+        assert_eq!(
+            log.raft.raft.raft_log.last_index(),
+            entries + 1,
+            "more than a change of role was proposed"
+        );
+    }
+}

@@ -64,3 +64,20 @@ impl Arrivals {
         Some(std::mem::take(&mut state.held)).filter(|held| !held.is_empty())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A move ends all fences. So the devices' node must take in the accesses that they waited for, even if it gets no vCPU.
+    #[test]
+    fn node_with_no_vcpu_still_waits_for_the_messages_that_crossed_the_cut() {
+        for vcpus in 0..3 {
+            let arrivals = Arrivals::expecting(vcpus);
+            (0..vcpus).for_each(|_| assert!(!arrivals.count().unwrap()));
+            assert!(arrivals.is_open() && arrivals.admit(Vec::new()).is_ok());
+            assert!(arrivals.count().unwrap());
+            assert!(arrivals.take_held().is_none() && !arrivals.is_open());
+        }
+    }
+}

@@ -1,4 +1,4 @@
-//! Three engines run a guest, and one message between them is damaged. Its receiver takes it or refuses it.
+//! A few engines run a guest, and one message between them is damaged. Its receiver takes it or refuses it.
 //!
 //! A peer that lies can lead others into breaking their invariants later. That is not a parser's affair, so the
 //! run ends with the receiver's own next steps, and the receiver may stop on [`DELIBERATE_STOP`].
@@ -8,12 +8,13 @@ use std::panic::{self, AssertUnwindSafe};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use libfuzzer_sys::arbitrary::{self, Arbitrary};
 use spanvm_board::DiskRequest;
 use spanvm_board::boot::Segment;
-use spanvm_engine::{BootSpec, Engine, Handover, Host, LineUse, Switches, Translation, Worker};
+use spanvm_engine::{BootSpec, Engine, Handover, Host, Lending, LineUse, Switches, Translation, Worker};
 use spanvm_membership::{Member, View};
 use spanvm_memory::Pool;
-use spanvm_units::{Lane, NodeId, RAM_BASE, ViewId};
+use spanvm_units::{Lane, Medium, NodeId, RAM_BASE, Tolerance, ViewId};
 
 use crate::damage::{Edit, damaged};
 use crate::small_guest;
@@ -35,7 +36,21 @@ struct Network {
     messages: VecDeque<(NodeId, NodeId, Vec<u8>)>,
 }
 
-struct Node(NodeId, Arc<Mutex<Network>>, LineUse);
+/// Which parts of the protocol are in use. Leases always are.
+#[derive(Arbitrary, Clone, Copy, Debug)]
+pub struct Settings {
+    lines: u8,
+    lends: bool,
+    has_two_parities: bool,
+}
+
+impl Settings {
+    pub fn nodes(self) -> u32 {
+        if self.has_two_parities { 5 } else { 3 }
+    }
+}
+
+struct Node(NodeId, Arc<Mutex<Network>>, Settings);
 
 pub struct Cluster {
     network: Arc<Mutex<Network>>,
@@ -43,10 +58,10 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub fn boot(vcpus: u16, lines: LineUse) -> Self {
+    pub fn boot(vcpus: u16, settings: Settings) -> Self {
         let network = Arc::<Mutex<Network>>::default();
-        let engines =
-            [1, 2, 3].map(NodeId).map(|id| (id, (boot(id, vcpus, lines, &network), Worker::default()))).into();
+        let ids = (1..=settings.nodes()).map(NodeId);
+        let engines = ids.map(|id| (id, (boot(id, vcpus, settings, &network), Worker::default()))).collect();
         Self { network, engines }
     }
 
@@ -109,12 +124,15 @@ pub fn allow_deliberate_stop() {
     }));
 }
 
-fn boot(id: NodeId, vcpus: u16, lines: LineUse, network: &Arc<Mutex<Network>>) -> Engine {
-    let (view, board) = (Arc::new(small_guest::view(vcpus)), small_guest::board(vcpus));
+fn boot(id: NodeId, vcpus: u16, settings: Settings, network: &Arc<Mutex<Network>>) -> Engine {
+    let tolerance =
+        if settings.has_two_parities { Tolerance::two_losses(Medium::Ram) } else { Tolerance::ONE_LOSS };
+    let (view, board) =
+        (Arc::new(small_guest::view_on(vcpus, settings.nodes(), tolerance)), small_guest::board(vcpus));
     let code = [&PROLOGUE[..], &STORE.repeat(5), &IDLE].concat();
     let segment = Segment { address: RAM_BASE, bytes: code.into_iter().flat_map(u32::to_le_bytes).collect() };
     let spec = BootSpec { view, board, entry: RAM_BASE, device_tree: 0 };
-    let node = Arc::new(Node(id, network.clone(), lines));
+    let node = Arc::new(Node(id, network.clone(), settings));
     Engine::boot(id, node, Pool::new(256, None).unwrap(), &spec, &[segment])
 }
 
@@ -142,7 +160,9 @@ impl Host for Node {
 
     fn switches(&self) -> Switches {
         let mut switches = Switches::default();
-        switches.lines = self.2;
+        switches.lines =
+            [LineUse::Never, LineUse::Eager, LineUse::EagerChunks][usize::from(self.2.lines % 3)];
+        switches.lending = if self.2.lends { Lending::Random } else { Lending::Never };
         switches
     }
 
