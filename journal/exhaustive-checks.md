@@ -82,14 +82,14 @@ sleep were read for races.
 **A worker could sleep through the alarm.** Whoever answers the alarm sets it to "never" for a moment. A second worker could
 read that, be delayed until the first had gone to rest, and then, as the last to rest, sleep on the sockets with no time
 limit. A peer's heartbeat would end that, but a guest on one node would hang. The alarm is now read after the worker has
-stopped counting as awake. The hang was never observed, and no test provokes it.
+stopped counting as awake. The hang was never observed. With the alarm read early again, `the_listener_wakes_for_an_alarm_that_another_worker_has_set` fails.
 
 **A refused fence changed the count of the one in progress.** Only a faulty peer could cause it. It has a test now.
 
 **A move could end a fence too soon.** A fence waits for its targets' device accesses, and a move ends all fences. If the node with the
 devices had no vCPU of its own, nothing made it wait for the letters that crossed the cut, so the fence's sender could have reached a
-device before the access that it had waited for. Every node now counts those letters as one more arrival. This was never observed either, and
-no test provokes it.
+device before the access that it had waited for. Every node now counts those letters as one more arrival. This was never observed either.
+`node_with_no_vcpu_still_waits_for_the_messages_that_crossed_the_cut` holds the count, but does not provoke the race.
 
 **TLBs were bounded for the guest, and not for the node.** They are outside `--node-memory`, and with 384 vCPUs gathered on one node they could
 have grown to 36 GB. A node's now stop at a nominal 2 GiB, which is 2.8 GiB if every window grows too.

@@ -39,6 +39,7 @@ The leader proposes no commit until the right members vote, so that "protected" 
 loss. With the rule taken out, the tests of moves and of random faults still pass, and so does one written to catch it,
 which cuts a node off at the instant that protection is reported. Presumably the change of voters always wins the race
 with the first commit there. The rule stays, because nothing else makes it win.
+Since then `leader_proposes_no_commit_until_the_right_members_vote` builds the losing side by hand, and fails without the rule.
 
 ## Two tests that were wrong
 
