@@ -24,7 +24,7 @@ If one of those folders is lost the other tells, and if both are, too many share
 A suspension that failed or was interrupted counts as a snapshot too, since it may have left all shares but one.
 
 Every member also writes a note with the snapshot's view, so that a node without a share can tell. That needs room, and full disks are a likely cause of a failed suspension, so a note may fail.
-The word of a node with no share therefore counts only when fewer than two of the snapshot's members are left.
+The word of a node with no share therefore counts only when fewer than two of the snapshot's members are left, and [only once its note is written](bugs/failed-note-passes-for-a-witness.md).
 
 ## What remains
 

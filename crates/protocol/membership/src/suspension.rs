@@ -70,7 +70,7 @@ pub struct LastSnapshot {
     /// Those that have.
     pub witnesses: BTreeSet<NodeId>,
     /// The members that may have a share.
-    holders: BTreeSet<NodeId>,
+    pub holders: BTreeSet<NodeId>,
     /// The witnesses that had one. A node that was restarted on its folder is no holder, and yet among these.
     pub(crate) with_share: BTreeSet<NodeId>,
 }
@@ -90,8 +90,8 @@ impl LastSnapshot {
         }
     }
 
-    /// A member with no share has only a note to show, which a full disk may refuse. So it counts only where too few
-    /// holders are left.
+    /// A member with no share has only a note to show, on a server that `resume` may never ask. So it counts only where
+    /// too few holders are left.
     pub(crate) fn review(&mut self, view: &View) {
         let holders_left = view.members.iter().filter(|member| self.holders.contains(&member.id)).count();
         let counts = |node: &&NodeId| {

@@ -59,28 +59,32 @@ pub(crate) fn watch(node: &Node) {
         let share = node.share.lock();
         let status = guest.membership();
         let Some(snapshot) = status.last_snapshot.filter(|snapshot| snapshot.is_given_up) else { continue };
+        let had_share = || {
+            let share = ShareReport::of(&node.folder().0, run).manifest;
+            share.is_some_and(|it| it.view.resume.as_ref().is_some_and(|it| it.epoch == snapshot.epoch))
+        };
         if spent != Some(snapshot.view) {
-            spent = spend(node, run, snapshot.view).then_some(snapshot.view);
+            // A full disk may refuse the note. Only the snapshot's own folders can show without one that it is spent.
+            let is_enough = |is_noted| is_noted || snapshot.holders.contains(&node.me.id) || had_share();
+            spent = spend(node, run, snapshot.view).is_some_and(is_enough).then_some(snapshot.view);
         }
         drop(share);
         if spent.is_none() {
             thread::sleep(RETRY_INTERVAL);
         } else if !snapshot.is_spent && !snapshot.witnesses.contains(&node.me.id) {
-            let share = ShareReport::of(&node.folder().0, run).manifest;
-            let had_share =
-                share.is_some_and(|it| it.view.resume.as_ref().is_some_and(|it| it.epoch == snapshot.epoch));
-            guest.request_suspension(status.view, SuspensionStep::Spent { node: node.me.id, had_share });
+            let step = SuspensionStep::Spent { node: node.me.id, had_share: had_share() };
+            guest.request_suspension(status.view, step);
         }
     }
 }
 
-/// Says whether the folder is now without a current share. The note may fail, or full disks would silence the guest.
-fn spend(node: &Node, run: RunId, view: ViewId) -> bool {
+/// `None` unless the folder is now without a current share. Says whether it has a note of that too.
+fn spend(node: &Node, run: RunId, view: ViewId) -> Option<bool> {
     let warn = |error: &_| tracing::warn!("cannot mark the snapshot of view {view} as spent: {error}");
     let is_spent = spend_share(&node.folder().0, run).inspect_err(warn).is_ok();
     if is_spent && let Err(error) = free_spent_share(&node.folder().0, run) {
         tracing::warn!("the spent snapshot of view {view} keeps its room: {error}");
     }
-    let _ = note_spent(&node.folder().0, run, view).inspect_err(warn);
-    is_spent
+    let is_noted = note_spent(&node.folder().0, run, view).inspect_err(warn).is_ok();
+    is_spent.then_some(is_noted)
 }
