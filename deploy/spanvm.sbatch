@@ -137,9 +137,12 @@ requeue() {
     trap '' TERM
     if [ -n "${SPANVM_SHARED_SCRATCH:-}" ]; then
         scontrol requeue "$SLURM_JOB_ID"
+    elif ! scontrol update JobId="$SLURM_JOB_ID" JobName="${SLURM_JOB_NAME:-spanvm}" 2>/dev/null; then
+        # Slurm takes no change to a job that has lost a server, not even its release. On the wrong servers it exits, and names the right ones.
+        say "the job is not tied to $SLURM_JOB_NODELIST"
+        scontrol requeue "$SLURM_JOB_ID"
     else
         scontrol requeuehold "$SLURM_JOB_ID" || return
-        # Slurm refuses this for a job that has lost a server. On the wrong servers that job exits, and names the right ones.
         scontrol update JobId="$SLURM_JOB_ID" ReqNodeList="$SLURM_JOB_NODELIST" || say "the job is not tied to $SLURM_JOB_NODELIST"
         scontrol release "$SLURM_JOB_ID"
     fi
