@@ -125,7 +125,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [line-that-begins-alike](line-that-begins-alike.md) | `attach` left out the start of a line, or repeated a write, and exited 0 | mended |
 | [lingering-writer-killed](lingering-writer-killed.md) | A result was cut short, because its writer outlived the command | mended |
 | [link-hides-stale-file](link-hides-stale-file.md) | A job that opened a changed file through a link got an error, and nobody was told | mended |
-| [looping-opener-killed](looping-opener-killed.md) | A result is missing, because its writer looked like a daemon for as long as it was watched | | mended |
+| [looping-opener-killed](looping-opener-killed.md) | A result is missing, because its writer looked like a daemon for as long as it was watched | mended |
 | [moved-folder-stops-client](moved-folder-stops-client.md) | Testing a name in a shared folder that has been moved stops the client | **open** |
 | [moved-guest-taken-for-lost](moved-guest-taken-for-lost.md) | A guest that had moved wholly to other servers, with no client, was taken for lost | mended |
 | [notice-over-true-zeros](notice-over-true-zeros.md) | A notice was written over another writer's zeros | mended |
@@ -149,7 +149,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [resting-writer-killed](resting-writer-killed.md) | A writer that seemed to be at rest was killed, and the run exited 0 | mended |
 | [resume-forgets-failovers](resume-forgets-failovers.md) | After a resume, `--summary` and `status` counted no earlier failover | mended |
 | [restored-folder-repeats-output](restored-folder-repeats-output.md) | A restored state folder could repeat output | mended |
-| [rolled-back-folder-repeats-output](rolled-back-folder-repeats-output.md) | A state folder whose file system is rolled back can repeat output | **open** |
+| [rolled-back-folder-repeats-output](rolled-back-folder-repeats-output.md) | A state folder whose file system is rolled back can repeat output | **open** if both witnesses are rolled back too |
 | [x86-limits-ignored](x86-limits-ignored.md) | An x86-64 program's limits on its own memory have no effect | **open** |
 | [rolled-back-folder-repeats-output](rolled-back-folder-repeats-output.md) | A state folder whose file system was rolled back could repeat output | mended |
 | [killed-cp-leaves-its-copy](killed-cp-leaves-its-copy.md) | A killed `cp` left its copy of the root disk | mended |

@@ -19,14 +19,15 @@ Sizes are written 512M, 4G or 1.5T. QEMU's -m, -smp, -kernel, -initrd, -append, 
 
 Exit status:
   COMMAND's own, which is 128+N if signal N ended it, and so 137 if the guest killed it for memory
-  125  spanvm's own error            130, 143  a second Ctrl-C or SIGTERM cut the power
+  125  spanvm's own error            130, 143  Ctrl-C or SIGTERM ended it
   126  COMMAND cannot be run         141       whatever read stdout went away
   127  COMMAND was not found         129       a hangup; the guest runs on
   75   the guest was suspended";
 
 pub const ATTACH: &str = "\
-Example:
-  spanvm attach --state run1 </dev/null >>job.out";
+Examples:
+  spanvm attach --state run1 >>job.out
+  spanvm attach --state run1 <reads.fa >>job.out       if the job has not read all of that stdin";
 
 pub const EXEC: &str = "\
 Examples:
@@ -68,7 +69,7 @@ Examples:
   spanvm plan --config lab/cluster.toml --memory 1.6T
 
 Exit status:
-  0  the guest fits in RAM, protected      1  it needs disk, is not protected, or cannot run";
+  0  the guest fits in RAM, protected      1  it needs disk, is not protected, or it or its files do not fit";
 
 pub const STOP: &str = "\
 Examples:

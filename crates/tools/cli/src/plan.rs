@@ -54,7 +54,7 @@ pub struct Plan {
     /// The size of any inputs that --in does not name
     #[arg(long, value_name = "SIZE")]
     inputs: Option<Size>,
-    /// All that the job writes outside /job/out, even if it deletes it again
+    /// The most that the job keeps outside /job/out at one time
     #[arg(long, value_name = "SIZE")]
     #[arg(value_parser = crate::arguments::disk_size)]
     scratch: Option<Size>,
