@@ -217,7 +217,9 @@ impl<F: FarPage> Home<F> {
         let access = |change: Change| if change.writes() { Access::Write } else { Access::Read };
         let wanted = Vec::from_iter(proposal.changes().map(|change| (change.line, access(change))));
         let pages = self.pages_of(wanted.iter().copied());
-        let lacking = wanted.iter().zip(&pages).filter(|(_, page)| page.is_none());
+        let is_recalled = |line: LineNumber| self.recalled.contains_key(&line.page());
+        let lacking =
+            wanted.iter().zip(&pages).filter(|((line, _), page)| page.is_none() || is_recalled(*line));
         let lacking = Vec::from_iter(lacking.map(|(&(line, access), _)| (line.page(), access)));
         if lacking.is_empty() { Ok(pages) } else { Err(lacking) }
     }
@@ -266,5 +268,37 @@ impl Hold {
             | self.added & other.read
             | self.wide & (other.counted - other.wide);
         !clashing.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use spanvm_units::{Footprint, NodeId, VcpuId};
+
+    use super::*;
+
+    impl FarPage for () {
+        fn read(self, _: LineNumber) -> LineWords {
+            LineWords::default()
+        }
+    }
+
+    #[test]
+    fn readers_that_overlap_cannot_keep_a_page_that_is_recalled_down_to_reading() {
+        let (line, mut home, mut proposal) = (LineNumber(0), Home::default(), Proposal::default());
+        let footprint = Footprint { read: Words::ALL, ..Footprint::default() };
+        proposal.push(line, footprint, [&LineWords::default(); 2], |_| None);
+        let (page, proposal) = (line.page(), Arc::new(proposal));
+        let [first, second] =
+            [0, 1].map(|vcpu| (HolderId(NodeId(1), VcpuId(vcpu)), Ticket { epoch: Epoch(1), serial: 0 }));
+        home.handle_grant(page, Access::Write, ());
+        assert_eq!(home.handle_prepare(first, &proposal, true), Ok(Vote::Yes));
+
+        home.handle_recall(page, Some(Access::Read));
+        assert_eq!(home.handle_prepare(second, &proposal, true), Err(vec![(page, Access::Read)]));
+        home.handle_decided(first.0);
+        assert_eq!(home.poll_release(page), Some(Some(Access::Read)));
+        assert_eq!(home.poll_ready(), [second]);
+        assert_eq!(home.handle_prepare(second, &proposal, true), Ok(Vote::Yes));
     }
 }
