@@ -1,11 +1,15 @@
 # `exec` into `head` swallows the list of a `while read` loop
 
-**This bug is open.** It was found by a separate review of pipes, signals and containers.
+It was found by a separate review of pipes, signals and containers.
 
 **How it showed.** A loop over `spanvm exec … | head -1` ran for one name of three, and nothing was said. `exec --tty` swallows the list too.
 
 **Cause.** `converse` gives stdin back only at the record of the exit, and returns before that at a broken pipe. The input of a terminal is not counted.
 
-**Fix.** None was tried.
+**Fix.** As for [runs side by side](parallel-runs-swallow-the-list.md): a file does not move unless the guest has said how much was read. At a broken pipe, a line tells of the bytes that were taken from any other source.
 
-**Test.** `tests/defects/results/exec-into-head-swallows-the-list`, an expected failure.
+**Cost.** After a broken pipe, or with `--tty`, a file stays where it was even if the command has read some.
+
+**Test.** `tests/defects/results/exec-into-head-swallows-the-list`.
+
+**Left.** `exec --tty` does not tell of a pipe's unread bytes, since a terminal cannot count them.

@@ -6,6 +6,8 @@
 
 **Cause.** `Source::is_continued_by` compares inodes before the digest in `stdin-version.json` is looked at.
 
-**Still open.** The digest could decide, as it does for `--in`. Until then, give `--new-stdin` only the rest of the file, by `tail -c`.
+**Fix.** Any file of the same size goes on if its digest is the recorded one. With `--new-stdin`, all of a copy is still the rest.
 
-**Test.** `tests/defects/stored/moved-stdin-is-refused`, which is expected to fail.
+**Cost.** The copy is read twice for its digest before the job goes on. A file whose digest the last client had not finished is still refused.
+
+**Test.** `tests/defects/stored/moved-stdin-is-refused`.

@@ -16,4 +16,5 @@
 
 Linux forgets the owner of a socket once it is closed. So a caller that sends its bytes and closes before the client has looked is let in, although it can read no answer.
 The user's own `echo … >/dev/tcp/…` looks the same, and refusing it would lose its bytes with no error. A kernel that lacks `CONFIG_INET_DIAG` names no owner at all.
+No other source names that owner: loopback drops a packet's socket before a listener's filter sees it, and a rule in the firewall needs root. A filter that held each SYN back until its socket had been looked at would cost every caller a second.
 `tests/defects/security/stranger-writes-to-a-forwarded-port` is an expected failure.

@@ -1,11 +1,13 @@
 # A forwarded port that is taken blocks `attach`
 
-**This bug is open.** A separate review of the clients and connectors found it.
+A separate review of the clients and connectors found it.
 
 **How it showed.** `attach` and `resume` exited with 125, and advised a `--forward` that they lack.
 
 **Cause.** A port that cannot be had is fatal, and cannot be changed.
 
-**Fix.** None was tried. Freeing the port lets them go on.
+**Fix.** A later client says that the port does not lead to the guest, goes on, and listens as soon as it can. `run` still refuses.
 
-**Test.** `tests/defects/connectors/taken-port-blocks-attach`, an expected failure.
+**Cost.** Until then, callers of that port reach the program that has it.
+
+**Test.** `tests/defects/connectors/taken-port-blocks-attach`.

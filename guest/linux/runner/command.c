@@ -173,11 +173,21 @@ static void *enforce_grace(void *unused) {
         continue;
     for (uint64_t waited_ms = 0, last_ms = now_ms(); waited_ms < grace_s * 1000ull; last_ms = now_ms()) {
         usleep(LOOK_MS * 1000);
-        if (!are_disks_held_up(&disks))
+        if (sem_trywait(&stopped) == 0)
+            waited_ms = 0;
+        else if (!are_disks_held_up(&disks))
             waited_ms += now_ms() - last_ms;
     }
     kill_everything();
     return unused;
+}
+
+// A visit names the signal that the command is to get.
+static void handle_visitors_signal(int number, siginfo_t *sender, void *context) {
+    (void)number, (void)context;
+    int saved = errno;
+    stop_command(sender->si_value.sival_int);
+    errno = saved;
 }
 
 void start_command(const struct request *request) {
@@ -189,21 +199,39 @@ void start_command(const struct request *request) {
     if ((command = fork()) < 0)
         fail("start", arguments[0]);
     if (command == 0) {
+        if (request->merges_output)
+            standard[STDERR_FILENO] = standard[STDOUT_FILENO];
         note_command();
         become_command(arguments, standard);
     }
     for (int fd = 0; fd < 3; fd++)
         close(standard[fd]);
     sem_init(&stopped, false, 0);
+    sigaction(SIGRTMIN, &(struct sigaction){.sa_sigaction = handle_visitors_signal, .sa_flags = SA_SIGINFO | SA_RESTART}, NULL);
     start_thread(enforce_grace, NULL);
     start_thread(pump_input, &input);
     for (int i = 0; i < 2; i++)
         outputs[i].thread = start_thread(pump_output, &outputs[i]);
 }
 
+// The command's writes to this port fail from now on. Its pump finds a pipe that has ended.
+void close_output(enum port port) {
+    for (struct pump *pump = outputs; pump < outputs + 2; pump++) {
+        int ends[2];
+        if (pump->port != port)
+            continue;
+        if (pipe2(ends, O_CLOEXEC) != 0 || dup3(ends[0], pump->pipe, O_CLOEXEC) < 0)
+            fail("close", "the output");
+        close(ends[0]);
+        close(ends[1]);
+    }
+}
+
 // The signal goes to the command's process group, as a terminal's or a scheduler's would.
+// Only the first counts, and SIGPIPE does not use that up, since nobody has asked for it.
 void stop_command(int number) {
-    if (!atomic_compare_exchange_strong(&stop_signal, &(int){0}, number))
+    if (!atomic_compare_exchange_strong(&stop_signal, &(int){0}, number) &&
+        (number == SIGPIPE || !atomic_compare_exchange_strong(&stop_signal, &(int){SIGPIPE}, number)))
         return;
     if (kill(-command, number) != 0)
         kill(command, number);  // It has not made its group yet.

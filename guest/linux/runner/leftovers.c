@@ -89,7 +89,7 @@ bool wait_for_leftovers(unsigned grace_s, bool keeps_files, char names[static NA
         if (waited_ms >= grace_s * 1000ull)
             return false;
         usleep(LOOK_MS * 1000);
-        if (!is_output_held_up() && !are_disks_held_up(&disks))
+        if (!is_output_held_up() && !are_disks_held_up(&disks) && !are_shares_held_up())
             waited_ms += look_ms(began_ms);
     }
 }

@@ -22,6 +22,7 @@ static struct request receive_request(void) {
         if (record.header.kind == START) {
             request.wants_results = record.header.number & WANTS_RESULTS;
             request.kills_leftovers = record.header.number & KILLS_LEFTOVERS;
+            request.merges_output = record.header.number & MERGES_OUTPUT;
             request.grace_s = record.header.mode;
             complete = true;
         } else if (record.header.kind == ARGUMENT) {
@@ -56,6 +57,7 @@ static void *obey_host(void *unused) {
         if (header.kind == END)
             end_input_at(header.number);
         if (header.kind == SIGNAL) {
+            close_output(header.number);
             stop_command(header.mode);
             sync();  // A second signal may cut the power at any moment.
         }

@@ -38,6 +38,7 @@ enum { MOUNT_POINT_MODE = 01000 };
 
 // The bits of the `number` in the host's START.
 enum { WANTS_RESULTS = 1, KILLS_LEFTOVERS = 2 };
+#define MERGES_OUTPUT (1ull << 32)
 
 struct header {
     uint32_t kind;

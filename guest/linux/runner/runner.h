@@ -29,7 +29,7 @@ enum stage { NO_JOB, STAGING, RUNNING, ENDED };
 struct request {
     char **arguments;  // ends in NULL
     size_t count;
-    bool wants_results, kills_leftovers;
+    bool wants_results, kills_leftovers, merges_output;
     unsigned grace_s;
 };
 
@@ -98,6 +98,9 @@ bool find_data_disks(void);
 void sync_data_disks(void);
 bool are_disks_held_up(struct disk_watch *watch);
 
+// shares.c
+bool are_shares_held_up(void);
+
 // connections.c
 struct unsent count_unsent(void);
 bool drain_connections(void);
@@ -121,6 +124,7 @@ _Noreturn void become_command(char **arguments, int standard[3]);
 int shell_status(int wait_status);
 void start_command(const struct request *request);
 void end_input_at(uint64_t offset);
+void close_output(enum port port);
 void stop_command(int signal);
 bool was_command_stopped(void);
 bool is_output_open(void);

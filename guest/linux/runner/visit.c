@@ -175,8 +175,11 @@ static int run_command(char **arguments, struct header start) {
         open_pipes(standard);
     if (chdir("/job") != 0 || (command = fork()) < 0)
         fail("start", arguments[0]);
-    if (command == 0)
+    if (command == 0) {
+        if (start.number & MERGES_OUTPUT)
+            standard[STDERR_FILENO] = standard[STDOUT_FILENO];
         become_command(arguments, standard);
+    }
     atexit(hang_up);
     for (int fd = 0; fd < 3; fd++)
         close(standard[fd]);
@@ -214,11 +217,12 @@ static int serve(enum stage stage) {
             return 0;
         case SIGNAL: {
             bool has_ended = kill(header.number, 0) != 0;
-            kill(-header.number, header.mode);
+            if (kill(-header.number, header.mode) != 0)
+                kill(header.number, header.mode);  // It has not made its group yet.
             return has_ended;
         }
         case STOP:
-            kill(1, SIGUSR2);
+            sigqueue(1, header.mode ? SIGRTMIN : SIGUSR2, (union sigval){.sival_int = header.mode});
             if (stage == ENDED)
                 sync();  // The results may be nowhere but on the root disk.
             return stage;

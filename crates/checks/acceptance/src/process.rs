@@ -1,6 +1,7 @@
 //! A running program. Its output goes to files, so it never blocks on a pipe that nobody reads.
 
 use std::io::Write;
+use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -23,7 +24,7 @@ pub struct Process {
 /// How a program ended. Displays as what a failed assertion should show.
 pub struct Finished {
     command_line: String,
-    /// The exit status, unless a signal ended it.
+    /// The exit status, which is 130 after Ctrl-C as in a shell. It has none if another signal ended it.
     pub code: Option<i32>,
     /// All that it wrote to its standard output.
     pub stdout: String,
@@ -101,7 +102,11 @@ impl Process {
     fn so_far(&mut self) -> Finished {
         Finished {
             command_line: self.command_line.clone(),
-            code: self.child.try_wait().expect("our own child").and_then(|status| status.code()),
+            code: self
+                .child
+                .try_wait()
+                .expect("our own child")
+                .and_then(|status| status.code().or((status.signal() == Some(2)).then_some(130))),
             stdout: read(&self.stdout),
             stderr: read(&self.stderr),
         }

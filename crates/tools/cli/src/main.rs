@@ -35,8 +35,7 @@ fn main() -> ExitCode {
         say(spanvm_job::printable(format!("{error:#}").as_bytes()));
         OWN_ERROR
     });
-    client::outlet::stop_writing();
-    ExitCode::from(status)
+    client::exit(status)
 }
 
 fn run() -> Result<u8> {

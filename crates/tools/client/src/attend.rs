@@ -10,11 +10,11 @@ use std::sync::mpsc::Receiver;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGTERM};
 use signal_hook::iterator::Signals;
 use spanvm_board::Halt;
 use spanvm_control::folder::Lock;
-use spanvm_forward::Forwarder;
+use spanvm_forward::{ForwardError, Forwarder};
 use spanvm_job::{Job, Shortfall};
 use spanvm_transport::VERSION;
 
@@ -27,6 +27,7 @@ use crate::launch::Launch;
 use crate::local::LocalNodes;
 use crate::notice::{Notice, Notifier};
 use crate::session::Outbound;
+use crate::signals::heed_signals;
 use crate::snapshot::Snapshot;
 use crate::state::{Run, Stage};
 use crate::stdin::{self, OtherStdin};
@@ -38,11 +39,11 @@ use crate::terminal::{Escape, RawTerminal};
 use crate::watch::events::{self, Event};
 use crate::watch::progress::Painter;
 use crate::watch::summary;
-use crate::{Error, StateFolder, detach, ending, kernel_log, reach, say, suspend, window};
+use crate::{Error, StateFolder, detach, ending, kernel_log, outlet, reach, say, suspend, window};
 
 /// How often the client looks whether its local nodes still exist.
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
-/// How long the callers of forwarded ports have to take their last bytes, once the guest has ended.
+/// How long the callers of forwarded ports may take none of their last bytes, once the guest has ended.
 const CALLERS_PATIENCE: Duration = Duration::from_secs(60);
 const CUT_INPUT: &str = "the job's standard input may have been cut short, and no later client will know";
 
@@ -186,7 +187,19 @@ impl Client {
         let files = FileServer::start(&self.state, run, self.notifier.clone())?;
         let outbound = Outbound::new(streams, files, self.notifier.clone());
         let to_guest = outbound.clone();
-        let forwarder = Forwarder::start(&run.forwards, move |frame| to_guest.send_frame(frame.to_vec()))?;
+        let on_taken = |port, error| match run.stage {
+            Stage::Loading => Err(ForwardError::Listen(port, error)),
+            _ => {
+                say(format_args!(
+                    "127.0.0.1:{port} does not lead to the guest until it can be listened on: {error}"
+                ));
+                Ok(())
+            }
+        };
+        let record = self.state.streams().join("forwarded");
+        let forwarder = Forwarder::attend(&run.forwards, &record, on_taken, move |frame| {
+            to_guest.send_frame(frame.to_vec())
+        })?;
         *self.ports.lock() = Some(forwarder);
         Follower::new(
             self.state.clone(),
@@ -210,6 +223,7 @@ impl Client {
         };
         if !would_end {
             streams.sync_stdin().unwrap_or_else(say);
+            outlet::leave_pipes();
         }
         let is_displaced = would_end && self.has_started && self.tenure.is_lost(&self.state, run);
         let outcome = if is_displaced { Err(Error::Displaced) } else { outcome };
@@ -274,7 +288,7 @@ impl Client {
     /// Ends a run whose guest has done its work. The root disk is freed only if the job has succeeded and left nothing there to want.
     fn finish(&mut self, run: &Run, streams: &Streams, status: u8, reported: u8) -> Result<u8, Error> {
         streams.tell_remarks();
-        streams.give_back_stdin();
+        streams.give_back_stdin().unwrap_or_else(say);
         let shortfall = streams.shortfall().inspect(|shortfall| say(shortfall));
         let summary = summary::give(&self.state, run);
         // Whoever attaches to a detached job learns only what is on record.
@@ -303,11 +317,20 @@ impl Client {
             thread::spawn(move || {
                 notifier.send(launch.load(&state, &run).map_or_else(Notice::Failed, Notice::Loaded))
             });
-            match self.inbox.recv().expect("this client holds a sender") {
-                Notice::Loaded(loaded) => loaded.start(&self.state)?,
-                Notice::Signal(signal) => return Ok(Outcome::Stopped(signal_status(signal))),
-                Notice::Failed(error) => return Err(error),
-                _ => unreachable!("a guest that has not started has no streams"),
+            let mut has_hung_up = false;
+            loop {
+                match self.inbox.recv().expect("this client holds a sender") {
+                    Notice::Loaded(loaded) => break loaded.start(&self.state)?,
+                    Notice::Signal(SIGHUP) => has_hung_up = true,
+                    Notice::Signal(signal) => return Ok(Outcome::Stopped(signal_status(signal))),
+                    Notice::Failed(error) => return Err(error),
+                    _ => unreachable!("a guest that has not started has no streams"),
+                }
+            }
+            if has_hung_up {
+                // The writer of stdin may have died of it before it was watched.
+                stdin::doubt_writer(&self.state)?;
+                return Ok(Outcome::Detached(signal_status(SIGHUP)));
             }
         }
         self.has_started = true;
@@ -362,7 +385,7 @@ impl Client {
                     stopping.handle_order(signal, signal_status(signal))?
                 }
                 (Some(Notice::PipeClosed(consent)), _) => stopping.handle_closed_pipe(consent),
-                (Some(Notice::ReaderGone), _) => stopping.handle_reader_gone()?,
+                (Some(Notice::ReaderGone(stream)), _) => stopping.handle_reader_gone(stream)?,
                 (Some(Notice::Escape(Escape::Stop)), _) => stopping.handle_order(SIGTERM, 0)?,
                 (Some(Notice::Escape(Escape::Detach)), _) => return Ok(Outcome::Detached(0)),
                 (Some(Notice::Failed(error @ Error::StoppedElsewhere)), _) => {
@@ -405,8 +428,12 @@ impl Client {
 
     /// Returns the run's status, which is no success if a caller of a forwarded port is left without its last bytes.
     fn wait_for_callers(&self, status: u8) -> u8 {
-        let deadline = Instant::now() + CALLERS_PATIENCE;
-        while self.ports.lock().as_ref().is_some_and(Forwarder::is_owing) {
+        let owed_bytes = || self.ports.lock().as_ref().map_or(0, Forwarder::owed_bytes);
+        let (mut least, mut deadline) = (usize::MAX, Instant::now());
+        while let owed @ 1.. = owed_bytes() {
+            if owed < least {
+                (least, deadline) = (owed, Instant::now() + CALLERS_PATIENCE);
+            }
             let notice = self.inbox.recv_timeout(WATCH_INTERVAL);
             if matches!(notice, Ok(Notice::Signal(_))) || Instant::now() > deadline {
                 say("a caller of a forwarded port has not taken the end of what it was sent");
@@ -460,18 +487,4 @@ fn halted_early(log: &Path) -> Error {
         Some(quote) => Error::Panicked { quote, log: log.to_owned() },
         None => Error::HaltedEarly(log.to_owned()),
     }
-}
-
-/// From now on, a signal waits for a [`Client`], and does not end the process before the guest is seen to.
-pub(crate) fn heed_signals() -> Result<Signals, Error> {
-    let heeded = [SIGHUP, SIGINT, SIGTERM].into_iter().filter(|&signal| !is_ignored(signal));
-    Signals::new(heeded).map_err(Error::host("listen for signals"))
-}
-
-/// A signal must stay ignored, as a hangup is under `nohup`, and Ctrl-C for a script's job in the background.
-fn is_ignored(signal: i32) -> bool {
-    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let mask =
-        status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
-    mask.is_some_and(|mask| mask >> (signal - 1) & 1 == 1)
 }

@@ -8,17 +8,19 @@ use std::fs::File;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 use std::process::Command;
-use std::thread::sleep;
+use std::sync::mpsc;
+use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use signal_hook::consts::{SIGHUP, SIGTERM};
 use spanvm_control::folder;
 use spanvm_job::{JobError, if_present};
 
-use crate::attend::{become_client, heed_signals};
+use crate::attend::become_client;
 use crate::logs::Tail;
-use crate::outlet::{Kind, Outlet};
+use crate::outlet::{Kind, Outlet, leave_pipes};
 use crate::shutdown::HeldSignal;
+use crate::signals::heed_signals;
 use crate::state::{Run, Stage};
 use crate::stop::StopRequest;
 use crate::stopping::{Insistence, signal_status};
@@ -94,12 +96,11 @@ pub fn attend_in_background(state: &StateFolder) -> Result<u8, Error> {
     let deadline = Instant::now() + HANDOVER;
     loop {
         match become_client(state, OtherStdin::Refuse) {
-            Err(
-                Error::ClientAttached(_)
-                | Error::DiskInUse(_)
-                | Error::Job(JobError::Busy)
-                | Error::Forward(_),
-            ) if Instant::now() < deadline => sleep(INTERVAL),
+            Err(Error::ClientAttached(_) | Error::DiskInUse(_) | Error::Job(JobError::Busy))
+                if Instant::now() < deadline =>
+            {
+                sleep(INTERVAL)
+            }
             // The last one ended the run while this one was being started.
             Err(Error::Ended) => return Ok(0),
             outcome => return outcome,
@@ -123,12 +124,15 @@ pub(crate) fn attach(state: &StateFolder) -> Result<u8, Error> {
     check_for_copy(state)?;
     let outlets = open_outlets(state, Kind::Job, |name| state.streams().join(format!("{name}.shown")))?;
     let follow = |(name, outlet): (_, Outlet)| Ok((Tail::follow(state, name, outlet.offset())?, outlet));
-    let mut outputs = STREAMS.into_iter().zip(outlets).map(follow).collect::<Result<Vec<_>, Error>>()?;
+    let outputs = STREAMS.into_iter().zip(outlets).map(follow).collect::<Result<Vec<_>, Error>>()?;
+    let ((done, outcome), followed) = (mpsc::channel(), state.clone());
+    thread::spawn(move || done.send(pass_on_logs(&followed, outputs)));
     let mut held: Option<HeldSignal> = None;
     loop {
         for signal in signals.pending() {
             let force = insistence.handle_signal();
             if signal == SIGHUP || force && held.as_ref().is_some_and(HeldSignal::is_shutdown) {
+                leave_pipes();
                 return Ok(signal_status(signal));
             }
             held = if force { None } else { held.or_else(|| HeldSignal::hold(signal, state, &run)) };
@@ -139,6 +143,19 @@ pub(crate) fn attach(state: &StateFolder) -> Result<u8, Error> {
         if held.take_if(|held| held.is_due()).is_some() {
             StopRequest { signal: SIGTERM, force: false }.post(state)?;
         }
+        if let Ok(passed) = outcome.recv_timeout(INTERVAL) {
+            let status = passed.and_then(|()| exit_status(state));
+            if !matches!(status, Ok(status) if status != SUSPENDED) {
+                leave_pipes();
+            }
+            return status;
+        }
+    }
+}
+
+/// Waits for the reader for as long as that likes, and returns once the background client has gone.
+fn pass_on_logs(state: &StateFolder, mut outputs: Vec<(Tail, Outlet)>) -> Result<(), Error> {
+    loop {
         let is_last_look = !has_background_client(state);
         let mut has_news = false;
         for (tail, outlet) in &mut outputs {
@@ -147,7 +164,7 @@ pub(crate) fn attach(state: &StateFolder) -> Result<u8, Error> {
         match (has_news, is_last_look) {
             (true, _) => {}
             (false, false) => sleep(INTERVAL),
-            (false, true) => return exit_status(state),
+            (false, true) => return Ok(()),
         }
     }
 }

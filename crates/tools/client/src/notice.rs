@@ -2,6 +2,8 @@
 
 use std::sync::mpsc::{self, Receiver, Sender};
 
+use spanvm_board::StreamId;
+
 use crate::Error;
 use crate::launch::Loaded;
 use crate::stop::StopRequest;
@@ -18,7 +20,7 @@ pub(crate) enum Notice {
     /// A [pipe has closed](crate::pipe_end). The main thread answers once no signal is ahead of that.
     PipeClosed(Sender<()>),
     /// Whatever read the job's output has gone, and the rest of it is dropped.
-    ReaderGone,
+    ReaderGone(StreamId),
     Failed(Error),
 }
 

@@ -1,30 +1,31 @@
 //! Stdin is read ahead of the command, which may end without wanting it.
 //!
-//! Whoever reads it next, as a shell's `while read` does, must not miss that part in silence. A file is put back to where the
-//! command stopped. Any other source cannot be, so the user is told.
+//! Whoever else reads it, as a shell's `while read` does, must not miss that part in silence. A file's position is shared with
+//! them, so it is moved only when the command has ended, and only past what that has read. For any other source the user is told.
 
 use std::io;
 
-use parking_lot::{Mutex, MutexGuard};
-use rustix::fs::{FileType, SeekFrom, fstat, seek};
+use rustix::fs::{FileType, SeekFrom, fstat, seek, tell};
 
 use crate::say;
 
-static POSITION: Mutex<()> = Mutex::new(());
-
-/// To be held while stdin is read and the bytes are counted. It is `None` unless that is a file, since no other read is sure to end.
-pub(crate) fn hold_position() -> Option<MutexGuard<'static, ()>> {
-    matches!(kind(), FileType::RegularFile | FileType::BlockDevice).then(|| POSITION.lock())
+/// Where stdin stands, if it is a file that can be read without moving that.
+pub(crate) fn position() -> Option<u64> {
+    tell(io::stdin()).ok().filter(|_| matches!(kind(), FileType::RegularFile | FileType::BlockDevice))
 }
 
-/// Gives back the last bytes that were taken, once `unread` has counted them. No more of a file is read after this.
-pub(crate) fn give_back(unread: impl FnOnce() -> u64) {
-    let is_file = hold_position().map(std::mem::forget).is_some();
-    let bytes = unread();
-    let is_back = is_file && seek(io::stdin(), SeekFrom::Current(-(bytes as i64))).is_ok();
-    if bytes > 0 && !is_back && kind() != FileType::CharacterDevice {
+/// Moves a file past the `bytes` that the command has read from `start` on.
+pub(crate) fn move_past(start: u64, bytes: u64) {
+    if bytes > 0 {
+        let _ = seek(io::stdin(), SeekFrom::Start(start + bytes));
+    }
+}
+
+/// Tells of `bytes` that cannot be put back. `fate` is what the command has done about them.
+pub(crate) fn tell_of_loss(bytes: u64, fate: &str) {
+    if bytes > 0 && kind() != FileType::CharacterDevice {
         say(format_args!(
-            "{bytes} bytes were taken from stdin, and the command never read them: give it </dev/null if they were meant for another"
+            "{bytes} bytes were taken from stdin, and the command {fate} them: give it </dev/null if they were meant for another"
         ));
     }
 }

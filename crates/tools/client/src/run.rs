@@ -16,7 +16,7 @@ use spanvm_job::{Job, Request, Setup, Unreadable, printable, resolve};
 use spanvm_membership::Shape;
 use spanvm_units::MIN_COPIES;
 
-use crate::attend::{Client, heed_signals};
+use crate::attend::Client;
 use crate::backup::catch_up;
 use crate::data_disk::{Digest, claim_disk};
 use crate::follower::Follower;
@@ -25,6 +25,7 @@ use crate::launch::Launch;
 use crate::machine::Machine;
 use crate::protected::Protected;
 use crate::protection::Headroom;
+use crate::signals::heed_signals;
 use crate::snapshot::Snapshot;
 use crate::state::{LocalSettings, Nodes, Run, Stage};
 use crate::tenure::Tenure;
@@ -172,6 +173,7 @@ fn set_up(
         root_disk_bytes: machine.grown_root_bytes,
         clock: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
         unreadable,
+        merges_output: !run.detached && crate::outlet::is_merged(),
         reserved,
         secrets,
         ..options.request.clone()

@@ -1,17 +1,20 @@
 //! Whether this client's stdin goes on where the last client's stopped.
 //!
-//! A job's unfinished input goes on only from the same pipe, or from the same unchanged file at its recorded offset. Anything else
+//! A job's unfinished input goes on only from the same pipe, or from a file with the same bytes at its recorded offset. Anything else
 //! needs `--new-stdin`, unless the input has not begun. The source is recorded once, before any of it is read, so reading costs nothing more.
 //!
 //! A pipe whose writer [may have died with the last client](crate::pipe_end) needs that flag too, even if the job has had its end.
 
 use std::fs::{self, File};
-use std::io::{self, IsTerminal, Seek, SeekFrom};
+use std::io::{self, IsTerminal};
+use std::ops::Range;
 use std::os::fd::AsFd;
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::thread;
 use std::time::SystemTime;
 
+use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{FsWord, fstatfs};
 use rustix::io::{ioctl_fionread, retry_on_intr};
@@ -23,12 +26,10 @@ use spanvm_job::{Job, JobError, if_present, wait_for_turn_at_terminal};
 
 use crate::outlet::this_boot;
 use crate::pipe_end::{DOUBT, Writer};
-use crate::{Error, StateFolder, copied, stdin_version};
+use crate::{Error, StateFolder, copied, read_ahead, signals, stdin_version};
 
 /// The file system of the pipes that have no name, from statfs(2).
 const PIPEFS_MAGIC: FsWord = 0x5049_5045;
-/// A named pipe that all have closed loses its bytes, and keeps its inode. It also loses this capacity, which shows that.
-const NAMED_PIPE_BYTES: usize = 128 << 10;
 
 /// What to do with a stdin that is not sure to go on where a job's unfinished input stopped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -101,12 +102,7 @@ pub(crate) fn check(state: &StateFolder, job: &Job, other: OtherStdin) -> Result
         _ if is_copy && matches!(source, Source::Pipe { .. }) => String::new(),
         Some(last) if taken == 0 && last.source.can_give_way_to(source) => return Ok(()),
         _ if may_be_cut || Writer::has_closed() && writer_in_doubt_since(state)?.is_some() => String::new(),
-        Some(last)
-            if last.source == Source::Empty
-                || last.source.is_continued_by(source) && is_unchanged(state, source)? =>
-        {
-            return Ok(());
-        }
+        Some(last) if last.source == Source::Empty || goes_on(state, last.source, source)? => return Ok(()),
         // Format version 1 has no record of the source.
         None if taken == 0 => return Ok(()),
         Some(Record { source: Source::File { .. }, name, .. }) => {
@@ -134,6 +130,19 @@ pub(crate) fn doubt_writer(state: &StateFolder) -> Result<(), Error> {
     copied::put_in_doubt(&writer_path(state)).map_err(Error::file("write in", &state.streams()))
 }
 
+/// Ends the doubt that the last client left when it was `signalled`, if the writer outlives it. A later signal's doubt stays.
+pub(crate) fn outlive_doubt(state: &Mutex<StateFolder>, signalled: SystemTime) -> Result<(), Error> {
+    thread::sleep(DOUBT.saturating_sub(signalled.elapsed().unwrap_or_default()));
+    let state = state.lock();
+    if Writer::has_closed()
+        || signals::heard().next().is_some()
+        || writer_in_doubt_since(&state)? != Some(signalled)
+    {
+        return Ok(());
+    }
+    copied::end_doubt(&writer_path(&state)).map_err(Error::file("write in", &state.streams()))
+}
+
 /// When a client last left this pipe open behind a signal, if its writer has not been seen to outlive that.
 fn writer_in_doubt_since(state: &StateFolder) -> Result<Option<SystemTime>, Error> {
     copied::in_doubt_since(&writer_path(state)).map_err(Error::file("read", &state.streams()))
@@ -143,20 +152,19 @@ pub(crate) fn is_end_in_doubt(state: &StateFolder) -> Result<bool, Error> {
     copied::is_in_doubt(&end_path(state)).map_err(Error::file("read", &state.streams()))
 }
 
-/// The offset in the job's input at which this client's source begins.
-pub(crate) fn source_offset(state: &StateFolder) -> Result<u64, Error> {
-    Ok(load(state)?.map_or(0, |record| record.offset))
-}
-
-/// Whether this client's stdin is the job's file, and stands where an earlier client left it at the input's offset `taken`.
-pub(crate) fn stands_at(state: &StateFolder, taken: u64) -> Result<bool, Error> {
-    let Some(Record { source: source @ Source::File { .. }, offset, position, .. }) = load(state)? else {
-        return Ok(false);
-    };
-    let is_there = |mut file: File| {
-        Ok(Source::of(&file)? == source && file.stream_position()? + offset == position + taken)
-    };
-    Ok(open().and_then(is_there).map_err(JobError::Stdin)?)
+/// Deals with the `unread` offsets of an ended job's input, as far as they came from this client's stdin. `has_taken` says whether it has read that itself.
+pub(crate) fn give_back(state: &StateFolder, unread: Range<u64>, has_taken: bool) -> Result<(), Error> {
+    let Some(Record { source, offset, position, .. }) = load(state)? else { return Ok(()) };
+    let own = open().and_then(|file| Source::of(&file)).map_err(JobError::Stdin)?;
+    let first_unread = unread.start.max(offset);
+    match read_ahead::position() {
+        Some(now) if has_taken || now == position && source.is_continued_by(own) => {
+            read_ahead::move_past(position, first_unread - offset)
+        }
+        None if has_taken => read_ahead::tell_of_loss(unread.end.saturating_sub(first_unread), "never read"),
+        _ => {}
+    }
+    Ok(())
 }
 
 impl Stdin {
@@ -172,14 +180,18 @@ impl Stdin {
             copied::end_doubt(&end_path).map_err(Error::file("write in", &state.streams()))?;
         }
         let Some(offset) = job.map_or(Some(typed), Job::unfinished_stdin) else { return Ok(None) };
-        let mut file = open().map_err(JobError::Stdin)?;
+        let file = open().map_err(JobError::Stdin)?;
         let (source, last) = (Source::of(&file).map_err(JobError::Stdin)?, load(state)?);
         let is_on_trial = job.is_some()
             && other == OtherStdin::Refuse
             && last.as_ref().is_some_and(|it| it.source.can_give_way_to(source));
-        let same = match last.filter(|last| last.source.is_continued_by(source)) {
-            Some(_) if job.is_some() && other == OtherStdin::Take && !is_unchanged(state, source)? => None,
-            same => same,
+        let same = match (last, job) {
+            (Some(last), None) => last.source.is_continued_by(source).then_some(last),
+            // With the flag, all of a copy is the rest.
+            (Some(last), _) if other == OtherStdin::Refuse || last.source == source => {
+                goes_on(state, last.source, source)?.then_some(last)
+            }
+            _ => None,
         };
         let is_same = same.is_some();
         let signalled = writer_in_doubt_since(state)?.filter(|time| {
@@ -191,13 +203,9 @@ impl Stdin {
         let record = match same {
             Some(record) => record,
             None => {
-                if matches!(source, Source::Pipe { capacity: Some(..NAMED_PIPE_BYTES), .. }) {
-                    // A user who is over the limit for pipes is refused this, and the pipe is then known by its inode alone.
-                    let _ = fcntl_setpipe_size(&file, NAMED_PIPE_BYTES);
-                }
                 let name = fs::read_link("/proc/self/fd/0").unwrap_or_default().display().to_string();
-                let position = file.stream_position().unwrap_or(0);
-                Record { source: Source::of(&file).map_err(JobError::Stdin)?, name, offset, position }
+                let position = read_ahead::position().unwrap_or(0);
+                Record { source: source.marked(&file).map_err(JobError::Stdin)?, name, offset, position }
             }
         };
         let other = if job.is_some() { other } else { OtherStdin::Take };
@@ -220,13 +228,9 @@ impl Stdin {
         &self.path
     }
 
-    /// Finds the next byte. The folder knows of `taken` bytes, and is an old one if the guest has `committed` more.
-    pub fn go_on(mut self, taken: u64, committed: u64) -> Result<(), Error> {
-        let Record { source, offset, position, .. } = self.record;
-        if self.is_same && matches!(source, Source::File { .. }) {
-            let next = position + taken.max(committed).saturating_sub(offset);
-            self.file.seek(SeekFrom::Start(next)).map_err(JobError::Stdin)?;
-        } else if committed > taken {
+    /// Finds the next byte, and returns its position if this is a file. The folder knows of `taken` bytes, and is an old one if the guest has `committed` more.
+    pub fn go_on(mut self, taken: u64, committed: u64) -> Result<Option<u64>, Error> {
+        if committed > taken && !(self.is_same && matches!(self.record.source, Source::File { .. })) {
             // What the last client had read ahead of the guest is lost with the newer folder.
             if self.other == OtherStdin::Refuse {
                 return Err(Error::OtherStdin { taken: committed, advice: String::new() });
@@ -246,7 +250,8 @@ impl Stdin {
             self.record.source = Source::Other;
             self.save()?;
         }
-        Ok(())
+        let Record { offset, position, .. } = self.record;
+        Ok(read_ahead::position().map(|_| position + taken.max(committed).saturating_sub(offset)))
     }
 
     fn save(&self) -> Result<(), Error> {
@@ -279,6 +284,14 @@ impl Source {
         })
     }
 
+    /// A named pipe that all have closed loses its bytes, and keeps its inode. It also loses a capacity that this client has given it, in
+    /// place of the one that a new writer would leave it with. One that cannot be marked so passes for no other.
+    fn marked(self, file: &File) -> io::Result<Self> {
+        let Self::Pipe { capacity: Some(found), .. } = self else { return Ok(self) };
+        let is_marked = |bytes| fcntl_setpipe_size(file, bytes).is_ok_and(|set| set != found);
+        if is_marked(found * 2) || is_marked(found / 2) { Self::of(file) } else { Ok(Self::Other) }
+    }
+
     /// A named pipe cannot take over, since it may be the old one, less the bytes that it has lost.
     fn can_give_way_to(self, next: Self) -> bool {
         self != next && matches!((self, next), (Self::Pipe { .. }, Self::Pipe { capacity: None, .. }))
@@ -308,9 +321,13 @@ fn load(state: &StateFolder) -> Result<Option<Record>, Error> {
     if_present(load_json(&path)).map_err(Error::file("read", &path))
 }
 
-fn is_unchanged(state: &StateFolder, source: Source) -> Result<bool, JobError> {
-    let is_same = |file| stdin_version::is_same(&version_path(&record_path(state)), &file);
-    Ok(!matches!(source, Source::File { .. }) || open().and_then(is_same).map_err(JobError::Stdin)?)
+/// Whether a job's input, which came from `last`, goes on in this client's `source`.
+fn goes_on(state: &StateFolder, last: Source, source: Source) -> Result<bool, JobError> {
+    let (Source::File { bytes: last_bytes, .. }, Source::File { bytes, .. }) = (last, source) else {
+        return Ok(last.is_continued_by(source));
+    };
+    let is_same = |file| stdin_version::is_same(&version_path(&record_path(state)), &file, last == source);
+    Ok(bytes == last_bytes && open().and_then(is_same).map_err(JobError::Stdin)?)
 }
 
 fn version_path(record: &Path) -> PathBuf {

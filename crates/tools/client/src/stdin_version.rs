@@ -1,6 +1,6 @@
 //! Whether a file on stdin still has the bytes that it had for the last client.
 //!
-//! Any user can put back its size and its time of modification, but not its time of change. A move or a `chmod` changes that
+//! Any user can put back its size and its time of modification, but not its time of change. A move, a copy or a `chmod` changes that
 //! time too, and no byte, so then a digest decides. The digest is made beside the job, which need not wait for it.
 
 use std::fs::File;
@@ -34,10 +34,11 @@ pub(crate) fn note(path: PathBuf, file: &File) -> io::Result<()> {
     Ok(())
 }
 
-/// Format version 2 has no such record, and knows a file by its inode, size and time of modification alone.
-pub(crate) fn is_same(path: &Path, file: &File) -> io::Result<bool> {
-    let Some(last) = if_present(load_json::<Version>(path))? else { return Ok(true) };
-    Ok(last.changed == changed(file)? || last.digest.is_some() && last.digest == Some(digest(file)?))
+/// A file `looks_the_same` by its inode, size and time of modification. Format version 2 has no record, and goes by that alone.
+pub(crate) fn is_same(path: &Path, file: &File, looks_the_same: bool) -> io::Result<bool> {
+    let Some(last) = if_present(load_json::<Version>(path))? else { return Ok(looks_the_same) };
+    Ok(looks_the_same && last.changed == changed(file)?
+        || last.digest.is_some() && last.digest == Some(digest(file)?))
 }
 
 fn changed(file: &File) -> io::Result<(i64, i64)> {

@@ -10,6 +10,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use signal_hook::consts::{SIGPIPE, SIGTERM};
+use spanvm_board::StreamId;
 use spanvm_control::GuestState;
 
 use crate::report::Survey;
@@ -35,6 +36,8 @@ pub(crate) struct Stopping<'a> {
     streams: Arc<Streams>,
     /// Once a stop has begun, the status to exit with if the command has none to give.
     status: Option<u8>,
+    /// Whether the job has been given the one signal that counts. A closed pipe's is not that.
+    has_begun: bool,
     /// A reader that has gone does not count, since Ctrl-C ends a whole pipeline.
     insistence: Insistence,
     /// Asks a guest with no job to power off, and ends only if it cannot.
@@ -71,6 +74,7 @@ impl<'a> Stopping<'a> {
             run,
             streams,
             status,
+            has_begun: false,
             insistence,
             power_button,
             unheard: Stopwatch::start(),
@@ -110,8 +114,12 @@ impl<'a> Stopping<'a> {
         self.closed_pipes.push(consent);
     }
 
-    pub fn handle_reader_gone(&mut self) -> Result<(), Error> {
-        self.begin(SIGPIPE, signal_status(SIGPIPE))
+    pub fn handle_reader_gone(&mut self, stream: StreamId) -> Result<(), Error> {
+        if self.held.is_some() || !self.run.has_job {
+            return self.begin(SIGPIPE, signal_status(SIGPIPE));
+        }
+        self.status.get_or_insert(signal_status(SIGPIPE));
+        self.streams.stop_job(SIGPIPE, Some(stream)).map(drop)
     }
 
     /// The status to exit with, if a stop has begun and the power is cut.
@@ -183,18 +191,22 @@ impl<'a> Stopping<'a> {
     }
 
     fn begin(&mut self, signal: i32, status: u8) -> Result<(), Error> {
-        if self.status.is_some() {
+        if self.has_begun {
             return Ok(());
         } else if self.held.take().is_some() {
             return self.begin(SIGTERM, signal_status(SIGTERM));
         }
-        self.status = Some(status);
+        (self.status, self.has_begun) = (Some(status), true);
         if !self.run.has_job && self.run.has_image() && self.run.disk.is_some() {
             let target = Target::find(&Subject::State(self.state.clone()))?;
             let patience = Duration::from_secs(self.run.grace_s.max(1).into());
             self.power_button = Some(thread::spawn(move || press_power_button(&target, patience)));
         }
-        self.streams.stop_job(signal)
+        if !self.streams.stop_job(signal, None)? && self.streams.has_dropped_output() {
+            let subject = Subject::State(self.state.clone());
+            thread::spawn(move || Visit::open(&Target::find(&subject)?, None)?.signal_job(signal));
+        }
+        Ok(())
     }
 }
 

@@ -20,9 +20,10 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
+use rustix::fs::{SeekFrom, seek};
 use spanvm_board::StreamId;
 use spanvm_control::{InputProgress, Offsets, SHUTDOWN_SKEW};
-use spanvm_job::{Job, Phase, Setup, Stream, read_input};
+use spanvm_job::{Job, JobError, Phase, Setup, Stream, read_input};
 
 use crate::console::Console;
 use crate::doorbell::Doorbell;
@@ -35,7 +36,7 @@ use crate::steps::Steps;
 use crate::terminal::{Escape, Keyboard};
 use crate::watch::events::{self, Event};
 use crate::watch::progress::{self, Step};
-use crate::{Error, StateFolder, copied, detach, read_ahead, say};
+use crate::{Error, StateFolder, copied, detach, say};
 
 const INTERVAL: Duration = Duration::from_millis(50);
 const DIED_WITH_CLIENT: &str = "its writer may have died of the last client's signal, so ";
@@ -156,10 +157,12 @@ impl Streams {
         self.job.iter().flat_map(Job::take_remarks).for_each(say);
     }
 
-    pub fn stop_job(&self, signal: i32) -> Result<(), Error> {
-        self.job.iter().try_for_each(|job| job.stop(signal as u8))?;
+    /// Says whether the job's stream takes the order, which it does only once.
+    pub fn stop_job(&self, signal: i32, closed: Option<StreamId>) -> Result<bool, Error> {
+        let Some(job) = &self.job else { return Ok(true) };
+        let is_first = job.stop(signal as u8, closed.and_then(|it| Stream::from_port(it.index() as u8)))?;
         self.bell.ring();
-        Ok(())
+        Ok(is_first)
     }
 
     pub fn handle_guest_running(&self) {
@@ -220,16 +223,10 @@ impl Streams {
         Err(Error::Suspended(self.state.lock().path().to_owned()))
     }
 
-    /// Gives back what the job has ended without reading, as far as it came from this client's stdin.
-    pub fn give_back_stdin(&self) {
-        let Some(job) = &self.job else { return };
-        let count = || {
-            let (unread, first) = (job.unread_stdin()?, stdin::source_offset(&self.state.lock())?);
-            let is_ours =
-                self.reads_stdin.load(Ordering::SeqCst) || stdin::stands_at(&self.state.lock(), unread.end)?;
-            Ok::<_, Error>(if is_ours { unread.end.saturating_sub(unread.start.max(first)) } else { 0 })
-        };
-        read_ahead::give_back(|| count().map_err(say).unwrap_or(0));
+    /// Leaves stdin as the job would have, if that had run here.
+    pub fn give_back_stdin(&self) -> Result<(), Error> {
+        let Some(job) = &self.job else { return Ok(()) };
+        stdin::give_back(&self.state.lock(), job.unread_stdin()?, self.reads_stdin.load(Ordering::SeqCst))
     }
 
     /// Makes the input that has been read outlive a loss of power.
@@ -239,6 +236,9 @@ impl Streams {
 
     /// Reads stdin, on a thread of its own, until it ends.
     pub fn read_stdin(self: Arc<Self>, stdin: Stdin) {
+        if let (Some(signalled), streams) = (stdin.signalled, self.clone()) {
+            thread::spawn(move || stdin::outlive_doubt(&streams.state, signalled).unwrap_or_else(say));
+        }
         thread::spawn(move || {
             let outcome = match &self.job {
                 Some(job) => self.read_job_stdin(job, stdin),
@@ -252,10 +252,9 @@ impl Streams {
     fn read_job_stdin(&self, job: &Job, stdin: Stdin) -> Result<(), Error> {
         let signalled = stdin.signalled;
         let committed = self.earlier_input.wait()[StreamId::Stdio.index()];
-        let position = read_ahead::hold_position();
         let Some(taken) = job.unfinished_stdin() else { return Ok(()) };
         let steps = open_steps(&self.state.lock(), stdin.path())?;
-        stdin.go_on(taken, committed)?;
+        let position = stdin.go_on(taken, committed)?;
         job.continue_stdin_from(committed)?;
         self.reads_stdin.store(true, Ordering::SeqCst);
         // The input is in the folder by then, so a count that fails loses none.
@@ -263,8 +262,7 @@ impl Streams {
             let _ = steps.add(false);
             self.bell.ring()
         };
-        job.siphon_stdin(io::stdin().as_fd(), on_input)?;
-        drop(position);
+        job.siphon_stdin(io::stdin().as_fd(), position, on_input)?;
         let writer = self.writer.get().expect("stdin has been claimed");
         let Some(taken) = job.unfinished_stdin() else { return Ok(()) };
         if self.outlive_pipe(writer.rest_of(SHUTDOWN_SKEW)).is_ok() {
@@ -299,7 +297,9 @@ impl Streams {
     /// Only a terminal has escapes: from a pipe, every byte is for the guest.
     fn read_piped_console(&self, stdin: Stdin) -> Result<(), Error> {
         let committed = self.earlier_input.wait()[StreamId::Console.index()];
-        stdin.go_on(self.console.typed(), committed)?;
+        if let Some(position) = stdin.go_on(self.console.typed(), committed)? {
+            seek(io::stdin(), SeekFrom::Start(position)).map_err(|error| JobError::Stdin(error.into()))?;
+        }
         while self.console.siphon(io::stdin().as_fd())? {
             self.bell.ring();
             self.console.wait_for_room();
@@ -374,7 +374,7 @@ impl Streams {
                 let mark = File::create(&marker).and_then(|_| sync_folder_of(&marker));
                 mark.map_err(Error::file("write", &marker))?;
                 *outlet = None;
-                self.notifier.send(Notice::ReaderGone);
+                self.notifier.send(Notice::ReaderGone(stream));
             }
             passed => passed.map_err(Error::host("pass on the guest's output"))?,
         }
@@ -498,10 +498,11 @@ pub(crate) fn open_outlets(
         streams.push((target, record(name)));
     }
     let is_in_doubt = kind == Kind::Job && copied::is_in_doubt(&record("stdout")).map_err(&failed)?;
-    let outlets = Outlet::open(streams, kind).map_err(failed)?;
+    let outlets = Outlet::open(streams, kind).map_err(&failed)?;
     if kind == Kind::Job {
         for (name, outlet) in detach::STREAMS.into_iter().zip(&outlets) {
             outlet.count_in(open_steps(state, &record(name))?);
+            outlet.pass_unread(&record(name)).map_err(&failed)?;
         }
     }
     outlets.iter().for_each(Outlet::keep_until_exit);

@@ -81,14 +81,14 @@ impl Connection {
         Ok(())
     }
 
-    /// Whether the guest has sent something that the host has not yet been given.
-    pub fn owes_host(&self, guest: &Socket) -> bool {
-        guest.can_recv() || !self.leftover.is_empty() || self.output == Output::Finishing
+    /// How much the guest has sent that the host has not yet been given. The end of the stream counts as a byte.
+    pub fn owed(&self, guest: &Socket) -> usize {
+        guest.recv_queue() + self.leftover.len() + usize::from(self.output == Output::Finishing)
     }
 
     /// Whether nothing more can cross.
     pub fn is_over(&self, guest: &Socket) -> bool {
-        !guest.is_open() && !self.owes_host(guest)
+        !guest.is_open() && self.owed(guest) == 0
     }
 
     fn note_end_of_output(&mut self, guest: &mut Socket) {

@@ -5,7 +5,7 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::mpsc::TryRecvError;
 use std::time::{Duration, Instant};
 
@@ -21,9 +21,10 @@ use socket2::Socket as HostSocket;
 use crate::callers::Callers;
 use crate::clock::Clock;
 use crate::connection::{self, Connection};
+use crate::orphans::Orphans;
 use crate::recovery::Recovery;
 use crate::wire::{ToGuest, Wire};
-use crate::{Forward, GUEST_ADDRESS, Station, backlog, fin};
+use crate::{Forward, GUEST_ADDRESS, Station, backlog, fin, listen};
 
 /// A connection's token is its port on the gateway, so these are free.
 pub const WAKER: Token = Token(0);
@@ -36,7 +37,7 @@ const MAX_CONNECTIONS: usize = 1024;
 const MAX_CLOSING: usize = 256;
 /// Between rounds, the guest gets its acknowledgments.
 const FRAMES_PER_ROUND: usize = 32;
-/// How often a silent guest is asked for, while TCP waits for it, and how often a failed accept is retried.
+/// How often a silent guest is asked for, while TCP waits for it, and how often whatever no event announces is tried again.
 const RETRY: Duration = Duration::from_millis(250);
 /// How often a silent guest is shown that its connections live.
 const SIGN_OF_LIFE: Duration = Duration::from_secs(10);
@@ -68,8 +69,12 @@ pub struct Gateway {
     showed_life: Instant,
     /// Set once the `Forwarder` has been dropped.
     stopping_since: Option<Instant>,
-    /// Whether it holds anything for a caller.
-    pub is_owing: Arc<AtomicBool>,
+    retried: Instant,
+    /// The forwards whose host ports another program has.
+    pub taken: Vec<Forward>,
+    pub orphans: Orphans,
+    /// How many bytes and ends of streams it holds for callers.
+    pub owed: Arc<AtomicUsize>,
     /// Set by the `Forwarder`, and cleared here.
     pub has_new_session: Arc<AtomicBool>,
 }
@@ -108,7 +113,10 @@ impl Gateway {
             asked_for_guest: Instant::now(),
             showed_life: Instant::now(),
             stopping_since: None,
-            is_owing: Arc::default(),
+            retried: Instant::now(),
+            taken: Vec::new(),
+            orphans: Orphans::default(),
+            owed: Arc::default(),
             has_new_session: Arc::default(),
         })
     }
@@ -117,8 +125,9 @@ impl Gateway {
         let mut events = Events::with_capacity(256);
         loop {
             let more_frames = self.take_frames();
+            self.retry();
             self.pump();
-            self.is_owing.store(self.owes_host(), Ordering::SeqCst);
+            self.owed.store(self.count_owed(), Ordering::SeqCst);
             self.accept();
             self.interface.poll(self.clock.now(), &mut self.wire, &mut self.sockets);
             self.forget_closed();
@@ -126,7 +135,7 @@ impl Gateway {
             if self.has_new_session.swap(false, Ordering::SeqCst) {
                 self.wire.handle_new_session();
             }
-            if self.stopping_since.is_some_and(|since| since.elapsed() > FAREWELL || !self.owes_host()) {
+            if self.stopping_since.is_some_and(|since| since.elapsed() > FAREWELL || self.count_owed() == 0) {
                 return;
             }
             let wait = if more_frames { Some(Duration::ZERO) } else { self.prepare_to_sleep() };
@@ -149,6 +158,7 @@ impl Gateway {
                 }
             };
             self.clock.handle_frame();
+            self.orphans.handle_frame(&frame);
             let fin = fin::split_off(&mut frame);
             for frame in std::iter::once(frame).chain(fin) {
                 self.wire.incoming = Some(frame);
@@ -156,6 +166,22 @@ impl Gateway {
             }
         }
         true
+    }
+
+    fn retry(&mut self) {
+        if self.retried.elapsed() < RETRY {
+            return;
+        }
+        self.retried = Instant::now();
+        // Linux announces room only when a third of a socket's buffer is free, which takes a slow caller minutes.
+        let owing = self.connections.values_mut().filter(|it| it.owed(self.sockets.get(it.handle)) > 0);
+        owing.for_each(Connection::handle_ready);
+        self.orphans.probe(&mut self.wire);
+        self.taken.retain(|forward| {
+            let Ok(mut port) = listen(forward) else { return true };
+            let registered = self.poll.registry().register(&mut port.listener, LISTENERS, Interest::READABLE);
+            registered.map(|()| self.ports.push(port)).is_err()
+        });
     }
 
     fn pump(&mut self) {
@@ -167,7 +193,10 @@ impl Gateway {
                 guest.abort();
             }
             let over = result.is_err() || connection.is_over(guest);
-            self.closing.extend(over.then_some((port, connection.handle)));
+            if over {
+                self.closing.push((port, connection.handle));
+                self.orphans.note(port, None);
+            }
             !over
         });
     }
@@ -227,6 +256,7 @@ impl Gateway {
         guest
             .connect(self.interface.context(), (GUEST_ADDRESS, guest_port), port)
             .map_err(io::Error::other)?;
+        self.orphans.note(port, Some(guest_port));
         self.connections.insert(port, Connection::new(host, self.sockets.add(guest)));
         Ok(())
     }
@@ -236,14 +266,17 @@ impl Gateway {
         loop {
             self.last_port = self.last_port.checked_add(1).unwrap_or(*GATEWAY_PORTS.start());
             let is_closing = self.closing.iter().any(|&(port, _)| port == self.last_port);
-            if !is_closing && !self.connections.contains_key(&self.last_port) {
+            if !is_closing
+                && !self.connections.contains_key(&self.last_port)
+                && !self.orphans.holds(self.last_port)
+            {
                 return self.last_port;
             }
         }
     }
 
-    fn owes_host(&self) -> bool {
-        self.connections.values().any(|connection| connection.owes_host(self.sockets.get(connection.handle)))
+    fn count_owed(&self) -> usize {
+        self.connections.values().map(|connection| connection.owed(self.sockets.get(connection.handle))).sum()
     }
 
     /// Asks for the guest if TCP is waiting on a stopped clock, and says how long to sleep.
@@ -253,7 +286,11 @@ impl Gateway {
             self.showed_life = Instant::now();
         }
         let Some(delay) = self.interface.poll_delay(self.clock.now(), &self.sockets) else {
-            let has_work = self.stopping_since.is_some() || self.ports.iter().any(|port| port.may_accept);
+            let has_work = self.stopping_since.is_some()
+                || self.ports.iter().any(|port| port.may_accept)
+                || !self.taken.is_empty()
+                || !self.orphans.is_empty()
+                || self.count_owed() > 0;
             return has_work.then_some(RETRY).or((!self.connections.is_empty()).then_some(SIGN_OF_LIFE));
         };
         if !self.clock.is_stopped() || delay == smoltcp::time::Duration::ZERO {

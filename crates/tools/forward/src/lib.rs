@@ -14,6 +14,7 @@ mod clock;
 mod connection;
 mod fin;
 mod gateway;
+mod orphans;
 mod recovery;
 mod station;
 mod wire;
@@ -22,9 +23,10 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
+use std::path::Path;
 use std::str::FromStr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread::{self, JoinHandle};
 
 use mio::net::TcpListener;
@@ -33,6 +35,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::callers::Callers;
 use crate::gateway::{Gateway, Port};
+use crate::orphans::Orphans;
 pub use crate::station::Station;
 use crate::wire::ToGuest;
 
@@ -86,7 +89,7 @@ pub struct Forwarder {
     /// Closing this stops the thread.
     from_guest: Option<backlog::Sender>,
     waker: Waker,
-    is_owing: Arc<AtomicBool>,
+    owed: Arc<AtomicUsize>,
     has_new_session: Arc<AtomicBool>,
     thread: Option<JoinHandle<()>>,
 }
@@ -101,7 +104,31 @@ impl Forwarder {
         to_guest: impl FnMut(&[u8]) + Send + 'static,
     ) -> Result<Self, ForwardError> {
         let ports = forwards.iter().map(listen).collect::<Result<Vec<_>, _>>()?;
-        Ok(Self::launch(Station::GATEWAY, ports, None, Box::new(to_guest))?)
+        Ok(Self::launch(Station::GATEWAY, ports, Box::new(to_guest), |_| Ok(()))?)
+    }
+
+    /// The same for one of a guest's clients, which note their connections in the file `record`, so that the next can end them.
+    /// A port that cannot be had is opened once it can, unless `on_taken` fails.
+    pub fn attend(
+        forwards: &[Forward],
+        record: &Path,
+        on_taken: impl Fn(u16, io::Error) -> Result<(), ForwardError>,
+        to_guest: impl FnMut(&[u8]) + Send + 'static,
+    ) -> Result<Self, ForwardError> {
+        let (mut ports, mut taken) = (Vec::new(), Vec::new());
+        for forward in forwards {
+            match listen(forward) {
+                Err(ForwardError::Listen(port, error)) => {
+                    on_taken(port, error).map(|()| taken.push(*forward))?
+                }
+                port => ports.push(port?),
+            }
+        }
+        let orphans = if forwards.is_empty() { Orphans::default() } else { Orphans::load(record)? };
+        Ok(Self::launch(Station::GATEWAY, ports, Box::new(to_guest), |gateway| {
+            (gateway.taken, gateway.orphans) = (taken, orphans);
+            Ok(())
+        })?)
     }
 
     /// Calls the guest's runner from `station`, and returns this end of that connection too.
@@ -111,30 +138,29 @@ impl Forwarder {
     ) -> Result<(Self, UnixStream), ForwardError> {
         let (ours, theirs) = UnixStream::pair()?;
         theirs.set_nonblocking(true)?;
-        Ok((Self::launch(station, Vec::new(), Some(theirs), Box::new(to_guest))?, ours))
+        let call = |gateway: &mut Gateway| gateway.open(OwnedFd::from(theirs).into(), station::VISIT_PORT);
+        Ok((Self::launch(station, Vec::new(), Box::new(to_guest), call)?, ours))
     }
 
     fn launch(
         station: Station,
         ports: Vec<Port>,
-        visit: Option<UnixStream>,
         to_guest: ToGuest,
+        prepare: impl FnOnce(&mut Gateway) -> io::Result<()>,
     ) -> io::Result<Self> {
         let forwards = ports.iter().map(|port| port.forward).collect();
         let poll = Poll::new()?;
         let waker = Waker::new(poll.registry(), gateway::WAKER)?;
         let (from_guest, frames) = backlog::new();
         let mut gateway = Gateway::new(station, poll, ports, frames, to_guest)?;
-        visit
-            .into_iter()
-            .try_for_each(|host| gateway.open(OwnedFd::from(host).into(), station::VISIT_PORT))?;
-        let (is_owing, has_new_session) = (gateway.is_owing.clone(), gateway.has_new_session.clone());
+        prepare(&mut gateway)?;
+        let (owed, has_new_session) = (gateway.owed.clone(), gateway.has_new_session.clone());
         let thread = thread::Builder::new().name("forward".into()).spawn(|| gateway.run())?;
         Ok(Self {
             forwards,
             from_guest: Some(from_guest),
             waker,
-            is_owing,
+            owed,
             has_new_session,
             thread: Some(thread),
         })
@@ -145,9 +171,9 @@ impl Forwarder {
         &self.forwards
     }
 
-    /// Whether a caller has yet to take something that the guest has sent.
-    pub fn is_owing(&self) -> bool {
-        self.is_owing.load(Ordering::SeqCst)
+    /// How much callers have yet to take of what the guest has sent. The end of a stream counts as a byte.
+    pub fn owed_bytes(&self) -> usize {
+        self.owed.load(Ordering::SeqCst)
     }
 
     /// Says that frames can cross again, after some may have been lost. Every connection then goes on at once.

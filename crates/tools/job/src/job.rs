@@ -21,7 +21,7 @@ use std::time::Duration;
 use parking_lot::{Condvar, Mutex};
 
 use crate::delivered::{DELIVERED_FILE, Delivered};
-use crate::progress::{Progress, ProgressFile, Stop};
+use crate::progress::{Progress, ProgressFile, SIGNAL_BITS, Stop};
 use crate::record::{self, Kind, Record};
 use crate::request::{SavedRequest, Script};
 use crate::stdin::{self, Spool};
@@ -278,10 +278,17 @@ impl Job {
 
     /// Makes `source` the rest of the command's standard input, calling `on_input` whenever there is more to
     /// send. It blocks until the source or the job ends, so give it a thread. The input stays open until [`Job::close_stdin`].
-    pub fn siphon_stdin(&self, source: BorrowedFd, on_input: impl Fn()) -> Result<(), JobError> {
+    /// A file is read from `position`, and is not moved.
+    pub fn siphon_stdin(
+        &self,
+        source: BorrowedFd,
+        position: Option<u64>,
+        on_input: impl Fn(),
+    ) -> Result<(), JobError> {
+        let first = self.progress().stdin_bytes;
         while self.wait_for_stdin_room() {
             let offset = self.progress().stdin_bytes;
-            match self.spool.siphon(offset, source)? {
+            match self.spool.siphon(offset, source, position.map(|it| it + (offset - first)))? {
                 0 => break,
                 count => self.count_stdin(offset + count as u64)?,
             }
@@ -299,13 +306,16 @@ impl Job {
     }
 
     /// Has the guest give the command a signal, and kill it after its grace. The job then ends as any other,
-    /// with its results. Only the first such order counts.
-    pub fn stop(&self, signal: u8) -> Result<(), JobError> {
+    /// with its results. Its writes to a `closed` stream fail. Only the first such order counts, and this says whether it was that.
+    pub fn stop(&self, signal: u8, closed: Option<Stream>) -> Result<bool, JobError> {
+        let (signal, mut is_first) = (signal | closed.map_or(0, Stream::port) << SIGNAL_BITS, true);
         self.update(|progress| {
-            if progress.stop.is_none() && !matches!(progress.phase(), Phase::Exited(_)) {
+            is_first = progress.stop.is_none();
+            if is_first && !matches!(progress.phase(), Phase::Exited(_)) {
                 progress.stop = Some(Stop { signal, follows_stdin: progress.stdin_closed });
             }
-        })
+        })?;
+        Ok(is_first)
     }
 
     /// Why the root disk may hold results that are nowhere else, if it may.
@@ -517,7 +527,11 @@ fn epilogue(progress: &Progress) -> Vec<u8> {
         number: progress.stdin_bytes,
         ..Record::new(Kind::End)
     });
-    let signal = progress.stop.map(|stop| Record { mode: stop.signal.into(), ..Record::new(Kind::Signal) });
+    let signal = progress.stop.map(|Stop { signal, .. }| Record {
+        mode: (signal % (1 << SIGNAL_BITS)).into(),
+        number: (signal >> SIGNAL_BITS).into(),
+        ..Record::new(Kind::Signal)
+    });
     let exit = matches!(progress.phase(), Phase::Exited(_)).then(|| Record::new(Kind::Exit));
     let signal_is_first = progress.stop.is_some_and(|stop| !stop.follows_stdin);
     // An old folder may not know that the guest has had the end of input. Then the guest skips one of the two signals.

@@ -48,7 +48,7 @@ pub use request::{Request, encode_command};
 pub use results::{Destination, RESULTS_PATH, Remark, Results};
 pub use salvage::salvage;
 pub use setup::Setup;
-pub use siphon::{SiphonError, Unreadable, read_input, siphon, wait_for_turn_at_terminal};
+pub use siphon::{SiphonError, Unreadable, read_input, read_input_at, siphon, wait_for_turn_at_terminal};
 pub use stream::Stream;
 
 /// The exit status for spanvm's own errors.

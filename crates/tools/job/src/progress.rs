@@ -44,9 +44,12 @@ pub(crate) struct Progress {
     pub(crate) has_unsent_results: bool,
 }
 
+pub(crate) const SIGNAL_BITS: u8 = 6;
+
 /// The order to end the command before its time. A job gets one at most.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Stop {
+    /// Above its [`SIGNAL_BITS`] is the port whose reader has gone, or 0.
     pub(crate) signal: u8,
     /// Whether standard input had ended by then, which fixes the order of the two records.
     pub(crate) follows_stdin: bool,

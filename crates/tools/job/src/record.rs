@@ -31,6 +31,8 @@ pub const MAX_RECORD_BYTES: usize = HEADER_BYTES + MAX_NAME_BYTES + MAX_DATA_BYT
 pub const WANTS_RESULTS: u64 = 1;
 /// Likewise: kill what the command leaves running at once, and keep the command's status.
 pub const KILLS_LEFTOVERS: u64 = 2;
+/// Likewise, and on a visit: give the command one pipe for stdout and stderr, which is then all stdout.
+pub const MERGES_OUTPUT: u64 = 1 << 32;
 
 const HEADER_BYTES: usize = 24;
 
@@ -63,7 +65,7 @@ pub enum Kind {
     Exit,
     /// Out: the runner gave up, and `data` says why.
     Failure,
-    /// In: give the command the signal `mode`, and kill it if it outlasts its grace.
+    /// In: give the command the signal `mode`, and kill it if it outlasts its grace. Unless `number` is 0, first close its pipe to that port.
     Signal,
     /// Out: `/job/out` was not asked for and is not empty, or was asked for and has none of the files that the job has
     /// made. The root disk is synced.
@@ -74,7 +76,7 @@ pub enum Kind {
     Resize,
     /// In, on a visit: send the file or folder `name`.
     Fetch,
-    /// In, on a visit: give the job SIGTERM, or power off a guest that has none.
+    /// In, on a visit: give the job the signal `mode`, or SIGTERM for 0, or power off a guest that has none.
     /// The `mode` of the [`Kind::Exit`] that follows is a [`JobStage`].
     Stop,
     /// In: grow the root file system to `number` bytes.

@@ -16,7 +16,7 @@ use crate::file_time::FileTime;
 use crate::file_version::FileVersion;
 use crate::inputs::{Entry, Inputs};
 use crate::place::JOB_PATH;
-use crate::record::{KILLS_LEFTOVERS, Kind, Record, WANTS_RESULTS};
+use crate::record::{KILLS_LEFTOVERS, Kind, MERGES_OUTPUT, Record, WANTS_RESULTS};
 use crate::{Destination, JobError, Place, RESULTS_PATH, Remark, Staged, Unreadable};
 
 /// Linux's `MAX_ARG_STRLEN`, which counts the final zero.
@@ -33,6 +33,8 @@ pub struct Request {
     pub grace_s: u32,
     /// Whether what it leaves running does not matter, and is killed at once.
     pub kills_leftovers: bool,
+    /// Whether its stdout and stderr are one stream.
+    pub merges_output: bool,
     /// The least that the guest's clock may show when it starts, as the time since 1970.
     pub clock: Duration,
     /// Why its stdin cannot be read, if that is known beforehand.
@@ -156,7 +158,8 @@ impl Script {
         script.add_record(Record {
             mode: request.grace_s,
             number: u64::from(request.out.is_some()) * WANTS_RESULTS
-                + u64::from(request.kills_leftovers) * KILLS_LEFTOVERS,
+                + u64::from(request.kills_leftovers) * KILLS_LEFTOVERS
+                + u64::from(request.merges_output) * MERGES_OUTPUT,
             ..Record::new(Kind::Start)
         });
         Ok((script, inputs))

@@ -70,6 +70,16 @@ pub fn read_input(source: BorrowedFd, buffer: &mut [u8]) -> Result<usize, JobErr
     }
 }
 
+/// Does the same, but reads a file at its `position`, and does not move it.
+pub fn read_input_at(
+    source: BorrowedFd,
+    position: Option<u64>,
+    buffer: &mut [u8],
+) -> Result<usize, JobError> {
+    let Some(position) = position else { return read_input(source, buffer) };
+    patiently(source, || pread(source, &mut *buffer, position)).map_err(|error| JobError::Stdin(error.into()))
+}
+
 /// What is typed while this process is in the background is not for it. Reading would stop it, though its command may want no input.
 pub fn wait_for_turn_at_terminal(source: BorrowedFd) {
     while tcgetpgrp(source).is_ok() {

@@ -14,7 +14,7 @@ use rustix::fs::{FallocateFlags, FileType, fallocate, fstat};
 
 use crate::siphon::PIECE_BYTES;
 use crate::spool_sums::{BLOCK_BYTES, SpoolSums};
-use crate::{JobError, SiphonError, if_present, siphon};
+use crate::{JobError, SiphonError, if_present, read_input_at, siphon};
 
 /// The most input that is read ahead of the guest's acknowledgment.
 pub(crate) const WINDOW_BYTES: u64 = 4 << 20;
@@ -37,7 +37,21 @@ impl Spool {
         self.file.write_all_at(bytes, offset).map_err(JobError::state(&self.path))
     }
 
-    pub(crate) fn siphon(&self, offset: u64, source: BorrowedFd) -> Result<usize, JobError> {
+    pub(crate) fn siphon(
+        &self,
+        offset: u64,
+        source: BorrowedFd,
+        position: Option<u64>,
+    ) -> Result<usize, JobError> {
+        if position.is_some() {
+            let mut buffer = vec![0; PIECE_BYTES];
+            let count = read_input_at(source, position, &mut buffer)?;
+            return self
+                .file
+                .write_all_at(&buffer[..count], offset)
+                .map(|()| count)
+                .map_err(JobError::state(&self.path));
+        }
         match siphon(source, &self.file, offset) {
             Ok(0) if self.has_failed(source)? => Err(JobError::Stdin(io::ErrorKind::ConnectionReset.into())),
             Ok(count) => Ok(count),

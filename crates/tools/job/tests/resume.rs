@@ -112,12 +112,12 @@ fn socket_that_was_reset_has_not_ended_for_the_next_client() {
     let (mut reset, peer) = UnixStream::pair().unwrap();
     reset.write_all(b"?").unwrap();
     drop(peer);
-    assert!(job.siphon_stdin(reset.as_fd(), || ()).is_err());
+    assert!(job.siphon_stdin(reset.as_fd(), None, || ()).is_err());
     drop(job);
     let job = Job::resume(&root.path().join("job")).unwrap();
-    assert!(job.siphon_stdin(reset.as_fd(), || ()).is_err());
+    assert!(job.siphon_stdin(reset.as_fd(), None, || ()).is_err());
     let (ended, _) = UnixStream::pair().unwrap();
-    job.siphon_stdin(ended.as_fd(), || ()).unwrap();
+    job.siphon_stdin(ended.as_fd(), None, || ()).unwrap();
 }
 
 #[test]
@@ -210,11 +210,11 @@ fn signal_and_end_of_input_keep_their_order_for_the_next_client() {
         let folder = root.path().join("job");
         let job = Job::create(&folder, &request(root.path())).unwrap();
         start(&job);
-        if signal_is_first { job.stop(15) } else { job.close_stdin() }.unwrap();
+        if signal_is_first { job.stop(15, None).map(drop) } else { job.close_stdin() }.unwrap();
         let sent = input(&job, Stream::Job, 0, 100).unwrap();
         drop(job);
         let job = Job::resume(&folder).unwrap();
-        job.stop(2).and_then(|()| job.close_stdin()).unwrap();
+        job.stop(2, None).and_then(|_| job.close_stdin()).unwrap();
         let whole = input(&job, Stream::Job, 0, 100).unwrap();
         assert!(whole.starts_with(&sent) && whole.len() > sent.len());
     }

@@ -12,6 +12,7 @@ mod pipe;
 mod replay;
 pub mod rule;
 mod takeover;
+mod unread;
 mod version1;
 
 use std::collections::HashMap;
@@ -22,9 +23,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 pub(crate) use identity::{FileId, identify};
-pub use messages::stop_writing;
-pub(crate) use messages::write_own;
+pub(crate) use messages::{leave_pipes, stop_writing, write_own};
 use parking_lot::Mutex;
+use rustix::fs::{FileType, Stat};
 
 use self::file::{OutputFile, Turn};
 use self::pipe::Pipe;
@@ -121,6 +122,14 @@ impl Outlet {
         }
     }
 
+    /// Passes on what the last client [took back](unread) from its pipe.
+    pub(crate) fn pass_unread(&self, record: &Path) -> io::Result<()> {
+        unread::pass_on(record, |mut bytes| match &self.0 {
+            Target::File { file, .. } => file.lock().append_all(&mut bytes, true),
+            Target::Pipe(pipe) => pipe.lock().pass_uncounted(bytes),
+        })
+    }
+
     /// Has a file stay open for spanvm's own messages, until [`stop_writing`] closes it.
     pub(crate) fn keep_until_exit(&self) {
         match &self.0 {
@@ -166,6 +175,13 @@ pub(crate) fn sound_bytes(record: &Path) -> u64 {
         Ok(_) => u64::MAX,
         Err(_) => 0,
     }
+}
+
+/// Whether stdout and stderr are one file, pipe or socket, as after `2>&1`. A terminal is both without anyone having asked.
+pub(crate) fn is_merged() -> bool {
+    let is_device = |it: Stat| FileType::from_raw_mode(it.st_mode) == FileType::CharacterDevice;
+    !rustix::fs::fstat(io::stdout()).is_ok_and(is_device)
+        && inode_of(io::stdout()).ok() == inode_of(io::stderr()).ok()
 }
 
 fn inode_of(file: impl AsFd) -> io::Result<(u64, u64)> {

@@ -11,15 +11,17 @@ use std::fs::{self, File};
 use std::io::{self, IsTerminal};
 use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use bytemuck::{Pod, Zeroable};
 use memmap2::MmapMut;
+use parking_lot::MutexGuard;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{MemfdFlags, memfd_create, sendfile};
 use rustix::io::Errno;
 use spanvm_job::if_present;
 
-use super::{Kind, beside, inode_of, this_boot};
+use super::{Kind, beside, inode_of, this_boot, unread};
 use crate::steps::Steps;
 use crate::watch::progress;
 use crate::{copied, say};
@@ -81,11 +83,31 @@ impl Pipe {
         }
     }
 
+    pub fn pass_uncounted(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let mut passed = 0;
+        while let rest @ [_, ..] = &bytes[passed as usize..] {
+            write(&self.target, rest, &mut passed, &mut self.takes_sendfile)?;
+        }
+        Ok(())
+    }
+
+    pub fn save_unread(&self, deadline: Instant) -> io::Result<()> {
+        if self.can_be_refused { unread::save(&self.target, &self.record, deadline) } else { Ok(()) }
+    }
+
     /// Syncs the record, which therefore holds after a loss of power, and on another machine.
     pub fn close(&mut self) -> io::Result<()> {
         self.steps.iter().try_for_each(Steps::sync)?;
         bytemuck::from_bytes_mut::<Record>(&mut self.mapping).boot = ANY_BOOT;
         self.mapping.flush()
+    }
+
+    /// Closes it for good. A mapping can outlive its process for a moment, and would keep the folder from being unmounted.
+    pub fn leave(mut pipe: MutexGuard<Self>) -> io::Result<()> {
+        let closed = pipe.close().and_then(|()| MmapMut::map_anon(size_of::<Record>()));
+        let left = closed.map(|anonymous| pipe.mapping = anonymous);
+        std::mem::forget(pipe);
+        left
     }
 
     /// Goes on from `offset` only if another pipe has been refused, and told that offset.

@@ -8,7 +8,7 @@ use std::io::{self, IsTerminal, Write};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{self, Sender};
 use std::{env, thread};
 
@@ -17,19 +17,21 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::fdatasync;
 use rustix::io::{Errno, write};
 use signal_hook::consts::{SIGHUP, SIGPIPE, SIGWINCH};
-use spanvm_job::record::{Kind, MAX_DATA_BYTES, Record};
-use spanvm_job::{JobError, Stream, Unreadable, encode_command, read_input};
+use spanvm_job::record::{Kind, MAX_DATA_BYTES, MERGES_OUTPUT, Record};
+use spanvm_job::{JobError, Stream, Unreadable, encode_command, read_input_at};
 
 use super::{Visit, duplicate};
-use crate::attend::heed_signals;
 use crate::pipe_end::Writer;
+use crate::signals::heed_signals;
 use crate::stopping::{ECHO, Insistence, signal_status};
 use crate::target::Target;
 use crate::terminal::{self, RawTerminal};
-use crate::{Error, Subject, read_ahead};
+use crate::{Error, Subject, outlet, read_ahead};
 
 /// How much has been taken from stdin.
 static TAKEN: AtomicU64 = AtomicU64::new(0);
+/// Set by the request as it leaves, or by a signal that comes first. The command then never starts.
+static IS_DECIDED: AtomicBool = AtomicBool::new(false);
 
 /// All that `spanvm exec` is given.
 #[derive(Clone, Debug)]
@@ -78,12 +80,12 @@ pub fn exec(subject: &Subject, options: &ExecOptions) -> Result<u8, Error> {
     signals.add_signal(SIGWINCH).map_err(Error::host("listen for signals"))?;
     let (listener, visited) = (events.clone(), target.clone());
     thread::spawn(move || signals.forever().try_for_each(|signal| listener.send(Event::Signal(signal))));
-    let reporter = events.clone();
-    thread::spawn(move || reporter.send(Event::Ended(converse(&visited, &request, &reporter))));
+    let (reporter, position) = (events.clone(), read_ahead::position());
+    thread::spawn(move || reporter.send(Event::Ended(converse(&visited, &request, position, &reporter))));
 
     let (mut command, mut _raw, mut insistence) = (None, None, Insistence::default());
     let (mut input_error, mut signals_under_way, mut status) = (None, 0, 0);
-    let (mut owes_end, mut has_succeeded) = (false, false);
+    let (mut owes_end, mut has_succeeded, mut owed_signal) = (false, false, None);
     loop {
         match (inbox.recv().expect("the listener for signals never ends"), &command) {
             (Event::Started { process, input }, _) => {
@@ -94,7 +96,7 @@ pub fn exec(subject: &Subject, options: &ExecOptions) -> Result<u8, Error> {
                 let (events, writer) = (events.clone(), writer.clone());
                 if unreadable.is_none() {
                     thread::spawn(move || {
-                        let read = input.read_stdin().map(|()| thread::sleep(writer.rest_of(ECHO)));
+                        let read = input.read_stdin(position).map(|()| thread::sleep(writer.rest_of(ECHO)));
                         events.send(read.map_or_else(Event::InputFailed, |()| Event::InputEnded))
                     });
                 }
@@ -108,10 +110,10 @@ pub fn exec(subject: &Subject, options: &ExecOptions) -> Result<u8, Error> {
                 thread::spawn(move || events.send(Event::Ended(send_signal(&target, process, SIGHUP))));
             }
             (Event::Signal(SIGWINCH), _) => command.iter().for_each(|(_, input)| input.resize()),
-            (Event::Signal(signal), &Some((process, _))) if !insistence.handle_signal() => {
-                let (target, events) = (target.clone(), events.clone());
-                thread::spawn(move || events.send(Event::Signalled(send_signal(&target, process, signal))));
-                signals_under_way += 1;
+            (Event::Signal(signal), _)
+                if IS_DECIDED.swap(true, Ordering::SeqCst) && !insistence.handle_signal() =>
+            {
+                owed_signal = Some(signal)
             }
             (Event::Signal(signal), _) => return Ok(signal_status(signal)),
             (Event::Signalled(outcome), _) => {
@@ -120,6 +122,13 @@ pub fn exec(subject: &Subject, options: &ExecOptions) -> Result<u8, Error> {
             }
             (Event::Ended(Ok(0)), _) if input_error.is_none() => has_succeeded = true,
             (Event::Ended(outcome), _) => return input_error.map_or(outcome, |error| Err(error.into())),
+        }
+        if let Some((process, _)) = command
+            && let Some(signal) = owed_signal.take()
+        {
+            let (target, events) = (target.clone(), events.clone());
+            thread::spawn(move || events.send(Event::Signalled(send_signal(&target, process, signal))));
+            signals_under_way += 1;
         }
         if signals_under_way == 0 && has_succeeded {
             return Ok(status);
@@ -138,19 +147,28 @@ impl ExecOptions {
             env::var("TERM").ok().filter(|_| has_terminal).map(|name| format!("TERM={name}").into());
         let environment: Vec<_> =
             kind_of_terminal.into_iter().chain(self.environment.iter().cloned()).collect();
-        let start = Record { mode: has_terminal.into(), number: window(), ..Record::new(Kind::Start) };
+        let number = window() + u64::from(outlet::is_merged()) * MERGES_OUTPUT;
+        let start = Record { mode: has_terminal.into(), number, ..Record::new(Kind::Start) };
         let stdin = unreadable.map(|stdin| stdin.record().encode()).unwrap_or_default();
         Ok([encode_command(command, &environment)?, stdin, start.encode()].concat())
     }
 }
 
 /// Starts the command, and passes on its output until it has ended.
-fn converse(target: &Target, request: &[u8], events: &Sender<Event>) -> Result<u8, Error> {
+fn converse(
+    target: &Target,
+    request: &[u8],
+    position: Option<u64>,
+    events: &Sender<Event>,
+) -> Result<u8, Error> {
     let mut visit = Visit::open_after_inputs(target)?;
     let input = Input(Arc::new(Mutex::new(duplicate(&visit.socket)?)));
     let streams = (io::stdout(), io::stderr());
     let [mut stdout, mut stderr] =
         [streams.0.as_fd(), streams.1.as_fd()].map(|target| Output { target, is_used: false });
+    while IS_DECIDED.swap(true, Ordering::SeqCst) {
+        thread::park();
+    }
     visit.send(request);
     loop {
         let Record { kind, mode, number, data, .. } = visit.receive()?;
@@ -162,8 +180,12 @@ fn converse(target: &Target, request: &[u8], events: &Sender<Event>) -> Result<u
             Kind::Data if mode == u32::from(Stream::Stderr.port()) => stderr.pass(data),
             Kind::Data => stdout.pass(data),
             Kind::Exit => {
-                if let Some(read) = number.checked_sub(1) {
-                    read_ahead::give_back(|| TAKEN.load(Ordering::SeqCst).saturating_sub(read));
+                match (number.checked_sub(1), position) {
+                    (Some(read), Some(start)) => read_ahead::move_past(start, read),
+                    (Some(read), None) => {
+                        read_ahead::tell_of_loss(taken().saturating_sub(read), "never read")
+                    }
+                    (None, _) => {}
                 }
                 stdout.sync().and(stderr.sync()).map_err(Error::host("sync the command's output"))?;
                 return Ok(mode.try_into().unwrap_or(u8::MAX));
@@ -172,7 +194,12 @@ fn converse(target: &Target, request: &[u8], events: &Sender<Event>) -> Result<u
         };
         match written {
             // The command gets a hangup when the visit ends.
-            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(signal_status(SIGPIPE)),
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {
+                if position.is_none() {
+                    read_ahead::tell_of_loss(taken(), "may not have read");
+                }
+                return Ok(signal_status(SIGPIPE));
+            }
             written => written.map_err(Error::host("pass on the command's output"))?,
         }
     }
@@ -213,14 +240,11 @@ impl Input {
     }
 
     /// If the visit has ended, its reader says why.
-    fn read_stdin(&self) -> Result<(), JobError> {
+    fn read_stdin(&self, start: Option<u64>) -> Result<(), JobError> {
         let mut buffer = vec![0; MAX_DATA_BYTES];
-        let take = |buffer: &mut [u8]| {
-            let _position = read_ahead::hold_position();
-            read_input(io::stdin().as_fd(), buffer)
-                .inspect(|&count| _ = TAKEN.fetch_add(count as u64, Ordering::SeqCst))
-        };
-        while let count @ 1.. = take(&mut buffer)? {
+        while let count @ 1.. = read_input_at(io::stdin().as_fd(), start.map(|it| it + taken()), &mut buffer)?
+        {
+            TAKEN.fetch_add(count as u64, Ordering::SeqCst);
             if self.send(Record { data: &buffer[..count], ..Record::new(Kind::Data) }).is_err() {
                 return Ok(());
             }
@@ -232,6 +256,10 @@ impl Input {
         let input = self.clone();
         thread::spawn(move || input.send(Record { number: window(), ..Record::new(Kind::Resize) }));
     }
+}
+
+fn taken() -> u64 {
+    TAKEN.load(Ordering::SeqCst)
 }
 
 fn window() -> u64 {

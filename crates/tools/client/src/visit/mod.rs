@@ -163,6 +163,11 @@ impl Visit {
         Ok(stage.ok_or(JobError::Protocol("an unknown stage"))?)
     }
 
+    /// Gives the job a signal, unless it has had one other than SIGPIPE.
+    pub fn signal_job(self, signal: i32) -> Result<(), Error> {
+        self.ask(&Record { mode: signal as u32, ..Record::new(Kind::Stop) }.encode()).map(drop)
+    }
+
     /// Runs a command, and returns the start of what it prints.
     pub fn output_of(mut self, command: &[&str], patience: Duration) -> Result<Vec<u8>, Error> {
         let command = encode_command(&Vec::from_iter(command.iter().map(Into::into)), &[])?;
