@@ -14,9 +14,9 @@ pub(crate) fn position() -> Option<u64> {
     tell(io::stdin()).ok().filter(|_| matches!(kind(), FileType::RegularFile | FileType::BlockDevice))
 }
 
-/// Moves a file past the `bytes` that the command has read from `start` on.
+/// Moves a file past the `bytes` that the command has read from `start` on, unless another reader has got further.
 pub(crate) fn move_past(start: u64, bytes: u64) {
-    if bytes > 0 {
+    if bytes > 0 && position() < Some(start + bytes) {
         let _ = seek(io::stdin(), SeekFrom::Start(start + bytes));
     }
 }
