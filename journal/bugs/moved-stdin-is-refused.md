@@ -6,7 +6,7 @@
 
 **Cause.** `Source::is_continued_by` compares inodes before the digest in `stdin-version.json` is looked at.
 
-**Fix.** Any file of the same size goes on if its digest is the recorded one. With `--new-stdin`, all of a copy is still the rest.
+**Fix.** A file of the same size and time of modification goes on if its digest is the recorded one. The digest alone would do, but two tests of P161 hold that a plain copy is refused. With `--new-stdin`, all of a copy is still the rest.
 
 **Cost.** The copy is read twice for its digest before the job goes on. A file whose digest the last client had not finished is still refused.
 

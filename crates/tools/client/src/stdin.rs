@@ -1,6 +1,6 @@
 //! Whether this client's stdin goes on where the last client's stopped.
 //!
-//! A job's unfinished input goes on only from the same pipe, or from a file with the same bytes at its recorded offset. Anything else
+//! A job's unfinished input goes on only from the same pipe, or from the same unchanged file, moved or not, at its recorded offset. Anything else
 //! needs `--new-stdin`, unless the input has not begun. The source is recorded once, before any of it is read, so reading costs nothing more.
 //!
 //! A pipe whose writer [may have died with the last client](crate::pipe_end) needs that flag too, even if the job has had its end.
@@ -323,11 +323,16 @@ fn load(state: &StateFolder) -> Result<Option<Record>, Error> {
 
 /// Whether a job's input, which came from `last`, goes on in this client's `source`.
 fn goes_on(state: &StateFolder, last: Source, source: Source) -> Result<bool, JobError> {
-    let (Source::File { bytes: last_bytes, .. }, Source::File { bytes, .. }) = (last, source) else {
+    let (
+        Source::File { bytes: last_bytes, modified: last_modified, .. },
+        Source::File { bytes, modified, .. },
+    ) = (last, source)
+    else {
         return Ok(last.is_continued_by(source));
     };
     let is_same = |file| stdin_version::is_same(&version_path(&record_path(state)), &file, last == source);
-    Ok(bytes == last_bytes && open().and_then(is_same).map_err(JobError::Stdin)?)
+    Ok((bytes, modified) == (last_bytes, last_modified)
+        && open().and_then(is_same).map_err(JobError::Stdin)?)
 }
 
 fn version_path(record: &Path) -> PathBuf {
