@@ -1,13 +1,14 @@
-# A second eviction among four nodes stops the log
-
-**This bug is open.**
+# A second eviction among four nodes stopped the log
 
 **Who found it.** The simulator's `--faults second-parity --frames few --seed 32`.
 
-**How it showed.** One node was paused, a second was to be drained, and a third was cut off. The first and third were evicted with no commit between, and the other two never committed again.
+**How it showed.** One node was paused and another was cut off. Both were evicted with no commit between, and the other two stayed `recovering` for good.
 
-**Cause.** Not traced. The second eviction may leave the log's voters without a majority.
+**Cause.** Nodes 1, 2 and 3 voted. Node 3 was evicted, and its vote could not be taken away while node 1 was cut off. `Log::can_spare` still counted it among the
+living, so the leader proposed to evict node 1 too. When node 1 came back, it committed its own eviction and left. That left the voters 1 and 2, and no majority.
 
-**Fix.** None was tried.
+**Fix.** A voter that has left counts as lost. The majority is checked when an eviction is proposed, and again where it stands in the log.
 
-**Test.** `expected_failure_guest_goes_on_after_two_evictions_in_turn` in the simulator. `two_parities_hold_with_few_frames` has the seeds before it.
+**Test.** `guest_goes_on_after_two_evictions_in_turn` in the simulator.
+
+**Cost.** None. The guest stays frozen until the second node is back, as it did before.

@@ -91,10 +91,16 @@ impl Log {
         self.raft.store().state.conf_state.voters.iter().map(|&id| NodeId(id as u32))
     }
 
-    /// Whether both the guest and the log can go on without some members. The log needs a majority of its voters.
+    /// Whether both the guest and the log can go on without some members.
     pub fn can_spare(&self, lost: &[NodeId]) -> bool {
-        2 * self.voters().filter(|voter| lost.contains(voter)).count() < self.voters().count()
-            && self.ledger().is_some_and(|ledger| ledger.can_spare(lost))
+        self.keeps_majority_without(lost) && self.ledger().is_some_and(|ledger| ledger.can_spare(lost))
+    }
+
+    /// A voter that has left is never heard again, although it counts until its role has been changed.
+    fn keeps_majority_without(&self, lost: &[NodeId]) -> bool {
+        let has_left = |node| self.ledger().is_some_and(|it| it.admission.departed.contains_key(&node));
+        let absent = self.voters().filter(|&voter| lost.contains(&voter) || has_left(voter));
+        2 * absent.count() < self.voters().count()
     }
 
     pub fn learners(&self) -> impl Iterator<Item = NodeId> {
@@ -226,6 +232,12 @@ impl Log {
 
     fn apply(&mut self, entry: &Entry, changes: &mut Vec<Change>) {
         match Record::of(entry) {
+            // A suspect that comes back can itself commit its eviction, after the voters have changed.
+            Some(Record::Command(Command::Evict { nodes, .. }, _))
+                if !self.keeps_majority_without(&nodes) =>
+            {
+                changes.push(Change::EvictionVoid)
+            }
             Some(Record::Command(command, everyone_has)) => {
                 let store = self.raft.mut_store();
                 store.ledger.as_mut().expect("entries follow a snapshot").apply(command, changes);

@@ -472,7 +472,7 @@ impl Membership {
             Change::Applied(member) if member.id != self.me.id => {
                 self.connections.connect(member, &mut self.out)
             }
-            Change::Excused | Change::GoneNoted => {}
+            Change::Excused | Change::GoneNoted | Change::EvictionVoid => {}
             Change::Applied(_) | Change::RoomNoted | Change::SuspensionAdvanced => {}
             Change::Departed(node, departure) if node == self.me.id => self.leave(departure),
             Change::Departed(node, departure) => self.connections.dismiss(node, departure, &mut self.out),

@@ -53,6 +53,7 @@ pub(crate) enum Change {
     DrainAnswered(NodeId),
     Excused,
     GoneNoted,
+    EvictionVoid,
     RoomNoted,
     ClaimsMet,
     ClaimFailed,
