@@ -219,6 +219,11 @@ impl Engine {
         self.consult(|membership, _| membership.declare_gone(node));
     }
 
+    /// Gives up the other member of a pair, if the warrant holds.
+    pub fn go_on_alone(&self, warrant: spanvm_membership::Warrant) {
+        self.consult(|membership, _| membership.go_on_alone(warrant));
+    }
+
     /// The present view, unless this node is still joining.
     pub fn view(&self) -> Option<Arc<View>> {
         self.with_guest(|guest| guest.view().clone())
