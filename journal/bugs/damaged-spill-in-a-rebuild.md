@@ -24,6 +24,6 @@ and a file is mostly pages of the first three kinds, mixed with the rest in the 
 No code can mend the script's case within the room that there is. Its memory is as good as random, and after both faults the survivors hold fewer bytes than the guest had. That takes a second copy of each spilled page on another disk,
 which a node does not have, or a second parity.
 
-**Fix.** [A second parity](../second-parity.md). The node that stops is one of two losses, which [three or four nodes may not survive](stdout-on-two-nodes.md).
+**Fix.** [A second parity](../second-parity.md). The node that stops is one of two losses, which [three or four nodes may not survive](half-cannot-go-on.md).
 
 **Test.** `tests/defects/cluster/damaged-spill-in-a-rebuild`.

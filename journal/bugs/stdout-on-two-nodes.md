@@ -1,11 +1,15 @@
-# Half of the nodes cannot go on, so two nodes speak unprotected (open)
+# Two nodes spoke unprotected
 
-**How it showed.** One of three nodes is lost, the guest answers, and the loss of a second takes the state behind the answer. Two of four that die together end the guest likewise.
-The same once held for every guest that was too large to repair in five seconds, until [the second parity](../second-parity.md).
+**Who found it.** The outside check, as a breach of P4.
 
-**Cause.** The survivors cannot tell two deaths from a partition, and their log may lack the last commit. With two parities they hold all of the guest, but nothing can get it out of them.
+**How it showed.** One of three nodes was lost, the guest answered, and the loss of a second took the state behind the answer.
 
-**Fix.** None was built. The survivors would have to save their shares without the log, at the operator's word, and `resume` would have to do without two folders.
-To keep a guest silent on two nodes would make every loss of one in three an outage. A guest with no room for parity [now waits](gate-opens-without-room.md).
+**Cause.** Neither of two nodes has a majority, so the survivor could do nothing with the mirror that it held. The gate was therefore left open on two nodes.
 
-**Test.** In `tests/defects`, `cluster/stdout-on-two-nodes`, `cluster/damaged-spill-among-four` and `stalls/hung-spill-among-four` are expected failures.
+**Fix.** [A pair outlives either member](../pairs.md), after `evict` and a new node. The gate has no exemption any more, and `survives` is 1 for a pair that is mirrored.
+
+**Test.** In `tests/defects`: `cluster/stdout-on-two-nodes`, `cluster/split-pair-goes-on-once` and `protection/pair-without-room-speaks`. The first used to ask for an answer from one node alone, which P4 forbids.
+The simulator requires a pair that has spoken to outlive either member. `exhaustive::pair` searches the partitions.
+
+**Cost.** When three nodes become two, output waits for the mirror unless a parity was to spare. With no room for it, or a bad disk, output waits for a third node.
+A client no longer calls the guest lost when one of two dies. To call a pair lost on a cluster takes a witness from both folders.

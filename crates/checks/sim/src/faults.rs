@@ -225,7 +225,8 @@ impl World {
                 && (!node.engine.pool().logs().has_lost_a_log() || status.protected && self.can_be_protected())
         };
         let mut members = self.view.members.iter().map(|member| self.nodes.get(&member.id));
-        self.nemesis.disturbances.iter().all(|&until| until < self.now)
+        self.view.members.len() >= MIN_PROTECTED_MEMBERS
+            && self.nemesis.disturbances.iter().all(|&until| until < self.now)
             && members.all(|node| node.is_some_and(is_protected))
     }
 

@@ -138,6 +138,8 @@ pub struct Coverage {
     pub promotions: u64,
     /// Runs in which both nodes of a chosen pair crashed.
     pub lost_pairs: u64,
+    /// Members of a pair that went on without the other.
+    pub outlived_pairs: u64,
     /// Views that went on with a rebuild which the view before had left unfinished.
     pub resumed_rebuilds: u64,
     /// Views that rebuilt two slabs of one stripe.
@@ -222,6 +224,7 @@ impl std::ops::AddAssign for Coverage {
         self.working_set_pages += other.working_set_pages;
         self.prefetches += other.prefetches;
         self.lost_pairs += other.lost_pairs;
+        self.outlived_pairs += other.outlived_pairs;
         self.resumed_rebuilds += other.resumed_rebuilds;
         self.double_rebuilds += other.double_rebuilds;
         self.frozen_for_good += other.frozen_for_good;

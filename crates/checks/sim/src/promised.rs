@@ -81,6 +81,9 @@ impl World {
         self.coverage.lost_pairs += u64::from(count == 2);
         self.coverage.losses_beside_bad_disks +=
             u64::from(self.nodes.iter().any(|(id, node)| node.disk != Disk::Sound && !victims.contains(id)));
+        if self.view.members.len() == 2 {
+            (self.nemesis.may_have_lost_two, self.last_shown_in) = (true, status.view);
+        }
         for victim in victims {
             self.cut_some_lanes_of(victim);
             self.stop(victim, true);

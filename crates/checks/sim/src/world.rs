@@ -10,7 +10,7 @@ use rustc_hash::FxBuildHasher;
 use spanvm_engine::{Counters, Engine, Switches, Worked};
 use spanvm_membership::{Departure, View};
 use spanvm_profile::Count;
-use spanvm_units::{Epoch, MIN_PROTECTED_MEMBERS, NodeId};
+use spanvm_units::{Epoch, MIN_PROTECTED_MEMBERS, NodeId, ViewId};
 
 use crate::client::Client;
 use crate::faults::{Fault, Nemesis};
@@ -54,6 +54,8 @@ pub(crate) struct World {
     pub entered_at: Duration,
     /// The last epoch that a view of two members has committed.
     last_commit_of_two: Option<Epoch>,
+    /// The view in which output last left, or `survives` was taken at its word.
+    pub last_shown_in: ViewId,
     /// Whether the newest view lacks some stripes, or makes those that the one before it lacked.
     has_begun_without_parity: bool,
     ledger: Ledger,
@@ -88,6 +90,7 @@ impl World {
             view,
             entered_at: now,
             last_commit_of_two: None,
+            last_shown_in: ViewId(0),
             has_begun_without_parity: false,
             ledger,
             replayer: None,
@@ -176,6 +179,9 @@ impl World {
             }
             let quiet_for = self.now.saturating_sub(self.nemesis.last_fault_at);
             if self.nemesis.may_have_lost_two && quiet_for > STALL_WATCH {
+                if self.rescue_survivor()? {
+                    continue;
+                }
                 self.coverage.frozen_for_good += 1;
                 break;
             }
@@ -292,7 +298,7 @@ impl World {
         Ok(())
     }
 
-    /// Nothing is released unless it is protected, or the last commit had only two members.
+    /// Nothing is released unless it is protected, or the last commit had only two members. Those must then [outlive either](Self::rescue_survivor).
     fn judge_new_output(&mut self, id: NodeId) -> Result<(), Violation> {
         let (engine, view) = (&self.nodes[&id].engine, &self.view);
         let status = engine.membership();
@@ -305,6 +311,7 @@ impl World {
             self.coverage.outputs_on_spare_parity +=
                 u64::from(status.protected && !self.has_begun_without_parity);
         }
+        self.last_shown_in = status.view;
         if view.shape.protect && !is_a_pair {
             ensure!(engine.is_protected(), "node {id} released output that one more loss would take back");
             self.coverage.outputs_after_repair +=

@@ -169,6 +169,11 @@ impl Detector {
         }
     }
 
+    /// Stops watching a member that is out.
+    pub fn forget(&mut self, node: NodeId) {
+        self.member_links -= usize::from(self.links.remove(&node).is_some());
+    }
+
     pub fn advance(&mut self, now: Duration) {
         let step = now.saturating_sub(self.now);
         self.now += step;

@@ -115,7 +115,8 @@ impl Leader {
     /// Takes one step towards the roles that the ledger calls for. Voters are added before any is demoted.
     fn assign_roles(&mut self, log: &mut Log) {
         let wanted = ledger(log).voters();
-        let followers: BTreeSet<NodeId> = ledger(log).followers().map(|member| member.id).collect();
+        let mut followers: BTreeSet<NodeId> = ledger(log).followers().map(|member| member.id).collect();
+        followers.retain(|&node| Some(node) != ledger(log).abandoned());
         let voters: BTreeSet<NodeId> = log.voters().collect();
         let listed: BTreeSet<NodeId> = log.voters().chain(log.learners()).collect();
         let must_hand_over =

@@ -32,6 +32,7 @@ mod status;
 mod store;
 mod stripes;
 mod suspension;
+mod warrant;
 
 pub use detector::SILENCE;
 pub use event::{Departure, Event, FreezeReason, Gate, Staged};
@@ -48,3 +49,4 @@ pub use spanvm_units::{Inheritance, Member, Replica, Resume, Room, Shape, Stripe
 pub use spanvm_units::{MAX_STRIPE_WIDTH, MIN_PROTECTED_MEMBERS};
 pub use status::{State, Status};
 pub use suspension::{LastSnapshot, Suspension, SuspensionStep, view_after_suspension};
+pub use warrant::Warrant;

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use raft::eraftpb::{self, ConfState, Entry, MessageType};
 use raft::{Config, RawNode, SnapshotStatus, StateRole};
-use spanvm_units::NodeId;
+use spanvm_planted::planted;
+use spanvm_units::{Epoch, NodeId};
 
 use crate::detector::{Detector, HEARTBEAT, SILENCE};
 use crate::ledger::{Change, Command, Ledger, MAX_VOTERS};
@@ -93,7 +94,7 @@ impl Log {
 
     /// Whether both the guest and the log can go on without some members.
     pub fn can_spare(&self, lost: &[NodeId]) -> bool {
-        self.keeps_majority_without(lost) && self.ledger().is_some_and(|ledger| ledger.can_spare(lost))
+        self.keeps_majority_without(lost) && self.ledger().is_some_and(|ledger| ledger.can_evict(lost))
     }
 
     /// A voter that has left is never heard again, although it counts until its role has been changed.
@@ -101,6 +102,44 @@ impl Log {
         let has_left = |node| self.ledger().is_some_and(|it| it.admission.departed.contains_key(&node));
         let absent = self.voters().filter(|&voter| lost.contains(&voter) || has_left(voter));
         2 * absent.count() < self.voters().count()
+    }
+
+    /// The last commit in this log, if this node could go on from it without the only other voter.
+    ///
+    /// That one can have committed nothing that this log lacks, but may have committed all of it. So every entry counts.
+    /// If they give a third node a vote, those two may have gone on.
+    pub fn last_commit_without(&self, other: NodeId) -> Option<Epoch> {
+        let me = NodeId(self.raft.raft.id as u32);
+        let is_a_pair = self.voters().count() == 2 && self.voters().all(|it| it == me || it == other);
+        let mut ledger = self.ledger().filter(|_| is_a_pair)?.clone();
+        for record in self.raft.store().unapplied().filter(|_| !planted("unread-tail")).filter_map(Record::of)
+        {
+            match record {
+                Record::Command(command, _) => ledger.apply(command, &mut Vec::new()),
+                Record::Role(_, Role::Voter) => return None,
+                Record::Role(..) => {}
+            }
+        }
+        ledger.can_abandon(other).then_some(ledger.commits.epoch)
+    }
+
+    /// Takes the other's vote with no majority, and commits the whole log. That is safe only if the other never does the same.
+    pub fn abandon(&mut self, other: NodeId, out: &mut Outbox) -> Vec<Change> {
+        self.cancel_hand_over();
+        self.change_role(other, Role::Out);
+        self.raft.campaign().expect("a voter may stand");
+        assert!(self.propose(Command::Abandon(other)), "the only voter does not lead");
+        let mut changes = Vec::new();
+        while self.has_work() {
+            changes.append(&mut self.work(out));
+        }
+        assert_eq!(self.ledger().and_then(Ledger::abandoned), Some(other));
+        changes
+    }
+
+    fn change_role(&mut self, node: NodeId, role: Role) {
+        let roles = self.raft.apply_conf_change(&role.given_to(node)).expect("a voter is left");
+        self.raft.mut_store().state.conf_state = roles;
     }
 
     pub fn learners(&self) -> impl Iterator<Item = NodeId> {
@@ -239,14 +278,14 @@ impl Log {
                 changes.push(Change::EvictionVoid)
             }
             Some(Record::Command(command, everyone_has)) => {
+                if let Command::Abandon(node) = command {
+                    self.change_role(node, Role::Out);
+                }
                 let store = self.raft.mut_store();
                 store.ledger.as_mut().expect("entries follow a snapshot").apply(command, changes);
                 store.compact(everyone_has);
             }
-            Some(Record::Role(node, role)) => {
-                let roles = self.raft.apply_conf_change(&role.given_to(node)).expect("a voter is left");
-                self.raft.mut_store().state.conf_state = roles;
-            }
+            Some(Record::Role(node, role)) => self.change_role(node, role),
             None => {}
         }
         self.raft.mut_store().applied = entry.index;

@@ -8,6 +8,7 @@ mod refusals;
 use std::sync::Arc;
 use std::time::Duration;
 
+use spanvm_planted::planted;
 use spanvm_units::{DiskNews, Epoch, MIN_COPIES, Member, NodeId, View, ViewId};
 
 use crate::claim::Claim;
@@ -20,6 +21,7 @@ use crate::log::Log;
 use crate::message::{Body, Message, Outbox};
 use crate::stagings::Stagings;
 use crate::suspension::SuspensionStep;
+use crate::warrant::Warrant;
 
 /// No node ever holds more than a few times the guest's RAM, even in a move, so the log need not hear of more room.
 const MOST_USEFUL_ROOM_IN_RAMS: u32 = 4;
@@ -189,6 +191,17 @@ impl Membership {
         }
     }
 
+    /// Gives up the other member of a pair, if that is silent and this one holds all of the guest. A new node must then join.
+    pub fn go_on_alone(&mut self, Warrant { survivor, gone, through }: Warrant) {
+        let is_due = survivor == self.me.id && self.departure.is_none() && self.detector.is_silent(gone);
+        let Some(log) = self.log.as_mut().filter(|_| is_due) else { return };
+        if log.last_commit_without(gone).is_some_and(|epoch| epoch <= through || planted("late-warrant")) {
+            log.abandon(gone, &mut self.out).into_iter().for_each(|change| self.handle_change(change));
+            self.follow_ledger();
+            self.settle(true);
+        }
+    }
+
     /// Asks once for leave to stop as if by a crash. Once [`Membership::status`] shows that, this node must stop.
     pub fn ask_to_be_excused(&mut self) {
         if self.departure.is_none() && self.ledger().is_some_and(|ledger| ledger.can_excuse(self.me.id)) {
@@ -310,7 +323,7 @@ impl Membership {
             }
             Body::Apply(member) => self.handle_application(from, member),
             Body::Ready => {
-                if self.ledger().is_some_and(|ledger| ledger.can_admit(from)) {
+                if self.ledger().is_some_and(|ledger| ledger.can_admit(from) || ledger.can_stand_in(from)) {
                     self.propose(Command::Admit(from));
                 }
             }
@@ -489,7 +502,8 @@ impl Membership {
         for stranger in self.connections.nodes().filter(is_stranger).collect::<Vec<_>>() {
             self.connections.disconnect(stranger, &mut self.out);
         }
-        for member in ledger.followers().filter(|member| member.id != self.me.id) {
+        let is_peer = |member: &Member| member.id != self.me.id && Some(member.id) != ledger.abandoned();
+        for member in ledger.followers().filter(is_peer) {
             self.connections.connect(member, &mut self.out);
         }
         match ledger.admission.departed.get(&self.me.id) {
@@ -533,6 +547,7 @@ impl Membership {
         if let Some(ledger) = self.log.as_ref().and_then(Log::ledger) {
             self.detector
                 .watch(&ledger.view, ledger.admission.applicants.iter().map(|applicant| applicant.member.id));
+            ledger.abandoned().into_iter().for_each(|node| self.detector.forget(node));
             self.leader.handle_change();
         }
         if let Some(request) = self.news_of_seal() {

@@ -54,6 +54,8 @@ pub struct Status {
     pub silent: Vec<NodeId>,
     /// Whether the guest can go on without those.
     pub can_spare_silent: bool,
+    /// The member of a pair that the other has given up, until a new node has taken its place.
+    pub abandoned: Option<NodeId>,
     /// The nodes that are waiting to be taken in.
     pub joining: Vec<NodeId>,
     /// The member that is being drained.
@@ -91,9 +93,10 @@ impl Membership {
         voters.sort_unstable();
         let Ruling { view, replicas, bad_disks } = self.ruling();
         let survives = ledger.filter(|_| state == State::Running).map_or(0, Ledger::survives);
+        let is_a_pair = voters.len() == 2 && ledger.is_some_and(|it| it.view.members.len() == 2);
         Status {
             state,
-            survives: survives.min(voters.len().saturating_sub(1) / 2),
+            survives: survives.min(voters.len().saturating_sub(1) / 2 + usize::from(is_a_pair)),
             protected: state == State::Running
                 && ledger.is_some_and(|it| it.is_protected() && !it.replicas.is_refilling),
             view,
@@ -101,8 +104,9 @@ impl Membership {
             leader: log.and_then(Log::leader),
             voters,
             log_entries: log.map_or(0, Log::len),
-            can_spare_silent: self.can_spare(&silent),
+            can_spare_silent: self.can_spare(&silent) || self.can_outlive(&silent),
             silent,
+            abandoned: ledger.and_then(Ledger::abandoned),
             joining: ledger
                 .iter()
                 .flat_map(|ledger| &ledger.admission.applicants)
@@ -145,6 +149,16 @@ impl Membership {
         self.log.as_ref().is_some_and(|log| log.can_spare(silent))
     }
 
+    /// Whether this node could go on without the other of a pair, or has given that up already.
+    fn can_outlive(&self, silent: &[NodeId]) -> bool {
+        let (Some(log), &[other]) = (&self.log, silent) else { return false };
+        self.is_alone() || log.last_commit_without(other).is_some()
+    }
+
+    fn is_alone(&self) -> bool {
+        self.ledger().is_some_and(|ledger| ledger.abandoned().is_some())
+    }
+
     fn state(&self, is_frozen: bool, silent: &[NodeId]) -> State {
         let is_failing_over = self.can_spare(silent)
             && self.detector.troubled_for() < FAILOVER_EXPECTED_WITHIN
@@ -152,7 +166,7 @@ impl Membership {
         match self.ledger() {
             _ if self.departure.is_some() => State::Stopped,
             _ if self.view.is_none() => State::Booting,
-            _ if is_failing_over => State::Recovering,
+            _ if is_failing_over || self.is_alone() => State::Recovering,
             _ if is_frozen => State::Frozen,
             Some(ledger) if ledger.commits.epoch == Epoch(0) => State::Booting,
             Some(ledger) if ledger.commits.exposed => State::Recovering,
@@ -182,6 +196,12 @@ impl Membership {
         }
         match (state, freeze, self.ledger()) {
             (_, _, Some(Ledger { snapshots: Snapshots { suspension: Suspension::Done, .. }, .. })) => Some("The guest is saved.".into()),
+            (State::Recovering, ..) if self.is_alone() => Some("One node is left, which holds all of the guest. Keep it up, and add a node.".into()),
+            (State::Frozen, Some(ref reason @ FreezeReason::Silent(ref nodes)), _) if self.can_outlive(nodes) => Some(format!(
+                "The guest is frozen: {reason}. Resume or reconnect that node, and it goes on unharmed. If that is gone for good, \
+                 keep the other up: `spanvm evict {}` and a new node let the guest go on.",
+                nodes[0]
+            )),
             (State::Running, _, Some(Ledger { snapshots: Snapshots { suspension: Suspension::Saving(_), .. }, .. })) => {
                 Some("The guest is being suspended, and waits while its nodes save it.".into())
             }

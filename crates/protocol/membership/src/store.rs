@@ -51,6 +51,10 @@ impl Store {
         }
     }
 
+    pub fn unapplied(&self) -> impl Iterator<Item = &Entry> {
+        self.tail.iter().filter(|entry| entry.index > self.applied)
+    }
+
     pub fn len(&self) -> usize {
         self.tail.len()
     }

@@ -79,6 +79,8 @@ pub enum Request {
     RemovedCopy(RunId),
     /// Call this member of your view. Once that is done, the rest of this connection goes to it.
     Relay { run: RunId, to: NodeId },
+    /// Lets one member of a pair give up the other.
+    GoOnAlone { run: RunId, warrant: spanvm_membership::Warrant },
 }
 
 /// What a node answers.

@@ -106,6 +106,8 @@ pub struct GuestStatus {
     pub roster: Roster,
     /// The silent members, if it cannot go on without them.
     pub awaited: Vec<NodeId>,
+    /// The member of a pair that the other has given up, until a new node has taken its place.
+    pub abandoned: Option<NodeId>,
     /// How often it has lost a member and gone on.
     pub failovers: u32,
     /// What has happened to it, oldest first, in sentences for the user.

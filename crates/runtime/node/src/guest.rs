@@ -198,6 +198,10 @@ impl Guest {
         self.engine.declare_gone(node);
     }
 
+    pub fn go_on_alone(&self, warrant: spanvm_membership::Warrant) {
+        self.engine.go_on_alone(warrant);
+    }
+
     /// Asks once for leave to stop as if by a crash.
     pub fn ask_to_be_excused(&self) {
         self.engine.ask_to_be_excused();

@@ -77,6 +77,9 @@ fn answer_all(node: &Node, mut client: ClientStream) -> Result<(), WireError> {
             Request::Evict { run, nodes } => reply(
                 guest_of(node, run).map(|guest| nodes.iter().for_each(|&gone| guest.declare_gone(gone))),
             ),
+            Request::GoOnAlone { run, warrant } => {
+                reply(guest_of(node, run).map(|guest| guest.go_on_alone(warrant)))
+            }
             Request::Drain { run, node: leaver } => reply(
                 guest_of(node, run).and_then(|guest| guest.drain(leaver).map_err(|why| why.to_string())),
             ),

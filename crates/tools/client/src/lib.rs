@@ -72,6 +72,7 @@ mod stop;
 mod stopping;
 mod storage;
 mod streams;
+mod survivor;
 mod suspend;
 mod target;
 mod tenure;

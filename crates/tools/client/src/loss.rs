@@ -45,7 +45,7 @@ impl Witnesses {
     }
 
     /// Whether they show that the guest has not gone on from the newest view that anyone knows. No view outlives two of its members,
-    /// or three with a second parity, and a view of two needs both to change. A folder may be a view behind the client.
+    /// or three with a second parity. A folder may be a view behind the client.
     pub fn rule_out_a_move(&self, known: &Roster) -> bool {
         let newest = self.views.values().copied().fold(known.view, ViewId::max);
         let members = known.assignments.len();
@@ -53,7 +53,7 @@ impl Witnesses {
             return self.views.values().filter(|&&view| view == newest).count() >= known.vital_members();
         }
         let witnesses = known.members().filter(|member| self.views.contains_key(&member.address)).count();
-        !known.protect || witnesses >= if members > 2 { known.vital_members() } else { 1 }
+        !known.protect || witnesses >= known.vital_members().min(members)
     }
 }
 

@@ -12,10 +12,10 @@ use crate::local::LocalNodes;
 use crate::state::Nodes;
 use crate::target::Target;
 use crate::waiting::Wait;
-use crate::{Error, NodeName, Size, StateFolder, Subject, route};
+use crate::{Error, NodeName, Size, StateFolder, Subject, route, survivor};
 
 const INTERVAL: Duration = Duration::from_millis(100);
-const PATIENCE: Duration = Duration::from_secs(2);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
 
 /// Starts a local node, and waits until it is a member.
 pub fn add_node(state: &StateFolder, memory: Option<Size>) -> Result<NodeId, Error> {
@@ -82,9 +82,8 @@ pub fn evict(subject: &Subject, names: &[NodeName]) -> Result<(), Error> {
             .ok_or(Error::NotAMember(*name))
     };
     let nodes = names.iter().map(find).collect::<Result<Vec<_>, _>>()?;
-    let surplus =
-        std::collections::BTreeSet::from_iter(&nodes).into_iter().nth(status.roster.vital_members() - 1);
-    if let Some(&node) = surplus.or(nodes.first().filter(|_| status.roster.assignments.len() <= 2)) {
+    let most = status.roster.vital_members().min(status.roster.assignments.len()) - 1;
+    if let Some(&node) = std::collections::BTreeSet::from_iter(&nodes).into_iter().nth(most) {
         let reason = "the guest cannot go on without so many: a majority must be left, with a parity for each node that is not";
         return Err(Error::EvictionRefused { node, reason });
     }
@@ -99,11 +98,18 @@ pub fn evict(subject: &Subject, names: &[NodeName]) -> Result<(), Error> {
                 reason: "the guest cannot go on without its silent nodes: see `spanvm status`",
             });
         }
-        wait.explain("for the other nodes to go on, which they do once every silent node is named: see `spanvm status`");
-        // A request that is lost is made again.
-        let request = Request::Evict { run: target.run, nodes: nodes.clone() };
-        let tell = |address| Connection::open(address, &target.keys, PATIENCE)?.order(&request);
-        let _ = status.roster.members().any(|it| !nodes.contains(&it.id) && tell(it.address).is_ok());
+        if status.roster.assignments.len() == 2 {
+            if survivor::has_given_up(subject, &target, &status, node)? {
+                return Ok(());
+            }
+            wait.explain("for the other node to find this one silent: see `spanvm status`");
+        } else {
+            wait.explain("for the other nodes to go on, which they do once every silent node is named: see `spanvm status`");
+            // A request that is lost is made again.
+            let request = Request::Evict { run: target.run, nodes: nodes.clone() };
+            let tell = |address| Connection::open(address, &target.keys, PATIENCE)?.order(&request);
+            let _ = status.roster.members().any(|it| !nodes.contains(&it.id) && tell(it.address).is_ok());
+        }
         sleep(INTERVAL);
         status = status_of(&mut target)?;
     }

@@ -459,6 +459,7 @@ mod tests {
         for &(id, state) in answers {
             let status = GuestStatus {
                 awaited: Vec::new(),
+                abandoned: None,
                 run: RunId(1),
                 shape: spanvm_membership::Shape::new(1, 1, 3, true),
                 state,

@@ -116,10 +116,12 @@ fn client_ends_when_a_node_that_the_guest_cannot_spare_has_been_restarted() {
     let mut run = sandbox.start(&mut toy(&sandbox, "--config cluster.toml", ENDLESS));
     run.wait_for("progress 1 ", LIMIT);
     protected_on(&sandbox, 3);
-    signal(cluster.nodes[0].id(), Signal::KILL);
-    wait_until("two nodes are left", || run.stderr().contains("only two nodes").then_some(()));
-    signal(cluster.nodes[1].id(), Signal::KILL);
-    cluster.add(&sandbox, &cluster.addresses[1].clone(), "");
+    for kind in [Signal::STOP, Signal::KILL] {
+        cluster.nodes[..2].iter().for_each(|node| signal(node.id(), kind));
+    }
+    for address in cluster.addresses[..2].to_vec() {
+        cluster.add(&sandbox, &address, "");
+    }
     let finished = run.finish(LIMIT);
     assert!(finished.code == Some(125) && finished.stderr.contains("lost for good"), "{finished}");
 }

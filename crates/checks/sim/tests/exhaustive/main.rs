@@ -6,6 +6,7 @@ mod chunks;
 mod directory;
 mod leases;
 mod lines;
+mod pair;
 mod printed;
 mod recovery;
 mod search;

@@ -40,6 +40,8 @@ pub(crate) enum Command {
     Claim { view: ViewId, node: NodeId, is_met: bool },
     /// A member has lost some of the parity on its disk.
     SecondParityLost { view: ViewId, node: NodeId },
+    /// One member of a pair has taken the other's vote, on a warrant.
+    Abandon(NodeId),
 }
 
 /// What a command did.

@@ -9,6 +9,7 @@ mod command;
 mod commits;
 mod disks;
 mod drain;
+mod pair;
 mod parities;
 mod plans;
 mod refusals;
@@ -94,6 +95,9 @@ impl Ledger {
     pub fn apply(&mut self, command: Command, changes: &mut Vec<Change>) {
         match command {
             _ if self.snapshots.suspension == Suspension::Done => {}
+            _ if self.is_void_for_survivor(&command) => {}
+            Command::Abandon(node) if self.can_abandon(node) => self.abandon(node, changes),
+            Command::Admit(node) if self.can_stand_in(node) => self.stand_in(node, changes),
             Command::Suspension(view, step) if view == self.view.id => self.advance_suspension(step, changes),
             Command::Commit { view, epoch, staged }
                 if view == self.view.id && epoch == self.commits.epoch.next() =>
@@ -101,7 +105,7 @@ impl Ledger {
                 self.commit(epoch, staged, changes);
             }
             Command::Evict { view, nodes, doubtful_disks }
-                if view == self.view.id && self.can_spare(&nodes) =>
+                if view == self.view.id && self.can_evict(&nodes) =>
             {
                 self.evict(&nodes, &doubtful_disks, changes);
             }
@@ -155,6 +159,7 @@ impl Ledger {
     /// Their number goes by the view alone. A drain can be asked for while members are dead, and must not cost the rest their majority.
     pub fn voters(&self) -> Vec<NodeId> {
         let mut voters = ids(&self.view.members);
+        voters.retain(|&node| Some(node) != self.abandoned());
         voters.sort_by_key(|&node| Some(node) == self.planner.leaving);
         voters.truncate(if voters.len() >= MAX_VOTERS { MAX_VOTERS } else { MIN_PROTECTED_MEMBERS });
         voters

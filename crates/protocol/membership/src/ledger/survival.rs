@@ -10,21 +10,36 @@ use super::Ledger;
 use crate::event::Gate;
 
 impl Ledger {
-    /// Whether the guest would survive the loss of any one member.
+    /// Whether the guest would survive the loss of any one member unaided.
     pub fn is_protected(&self) -> bool {
-        self.is_memory_protected() && self.planner.good_copies(&self.replicas.current) >= MIN_COPIES
+        self.has_committed_with_three() && self.is_held_twice()
     }
 
-    /// Whether all but its disks would.
+    /// Whether it would at all, as a [pair](super::pair) does that is mirrored.
+    fn is_held_twice(&self) -> bool {
+        self.is_memory_held_twice() && self.planner.good_copies(&self.replicas.current) >= MIN_COPIES
+    }
+
+    /// Whether all but its disks are protected.
     ///
-    /// A planned view never drops a node with the last commit's checkpoints, so only a failover exposes them.
     /// Until a commit with three members, the log may have too few voters.
     pub fn is_memory_protected(&self) -> bool {
+        self.has_committed_with_three() && self.is_memory_held_twice()
+    }
+
+    /// Whether the other members hold all that any one does of the last commit, but for the disks.
+    ///
+    /// A planned view never drops a node with the last commit's checkpoints, so only a failover exposes them.
+    fn is_memory_held_twice(&self) -> bool {
         let is_covered = || {
             self.is_redundant() && self.view.covers_all(self.stripes_relied_on())
                 || self.spare_parities(&[]) > Some(0)
         };
         !self.commits.exposed && self.can_fail_over() && is_covered()
+    }
+
+    fn has_committed_with_three(&self) -> bool {
+        self.commits.view.members.len() >= MIN_PROTECTED_MEMBERS
     }
 
     /// Whether a needless eviction would cost only time: both parities are whole, no move or suspension is under way, and no disk is bad.
@@ -34,20 +49,17 @@ impl Ledger {
         has_both && !is_busy && self.planner.bad_disks.is_empty()
     }
 
-    /// Whether committed output may leave, which it may while the guest [is protected](Self::is_protected).
-    ///
-    /// Only two members speak unprotected, since they can never fail over.
+    /// Whether committed output may leave, which it may while its state would outlive any one member.
     pub fn gate(&self) -> Gate {
         let view = &self.view;
-        let is_a_pair = view.members.len().min(self.commits.view.members.len()) < MIN_PROTECTED_MEMBERS;
         let good_disks = view.members.iter().filter(|member| !self.planner.bad_disks.contains(&member.id));
-        if view.shape.tolerance.unprotected_output || is_a_pair || self.is_protected() {
+        if view.shape.tolerance.unprotected_output || self.is_held_twice() {
             Gate::Open
         } else if self.commits.exposed {
             Gate::AwaitsCommit
         } else if !self.commits.whole {
             Gate::AwaitsRepair
-        } else if !self.is_memory_protected() {
+        } else if !self.is_memory_held_twice() {
             Gate::AwaitsRoom
         } else if good_disks.count() < MIN_COPIES {
             Gate::AwaitsDisk
@@ -67,16 +79,15 @@ impl Ledger {
             && self.commits.view.members.len() >= MIN_MEMBERS_FOR_TWO_LOSSES
             && self.planner.good_copies(&self.replicas.current) > 2
             && self.spare_parities(&[]) == Some(2);
-        if self.is_protected() { 1 + usize::from(has_two) } else { 0 }
+        if self.is_held_twice() { 1 + usize::from(has_two) } else { 0 }
     }
 
     /// A guest with one parity is not meant to outlive a loss in the repair of another, and so never tries to.
     fn can_fail_over(&self) -> bool {
-        let is_ready = match self.view.shape.tolerance.second_parity {
+        match self.view.shape.tolerance.second_parity {
             None => !self.commits.exposed && self.is_redundant(),
             Some(_) => self.commits.epoch > Epoch(0),
-        };
-        is_ready && self.commits.view.members.len() >= MIN_PROTECTED_MEMBERS
+        }
     }
 
     /// All but those of a move, which a failover gives up.
@@ -109,23 +120,36 @@ impl Ledger {
         spare.into_iter().min()?.try_into().ok()
     }
 
-    /// Whether the guest can go on without some members. One that came after the last commit has no memory yet.
+    /// Whether the guest can go on without some members, and the log is known to have the voters for that.
     pub fn can_spare(&self, lost: &[NodeId]) -> bool {
-        let is_left = |node| !lost.contains(&node) && self.view.member(node).is_some();
-        let leaves_a_copy =
-            self.replicas.current.iter().any(|replica| replica.seeded && is_left(replica.node));
-        let is_newcomer =
-            !self.commits.exposed && matches!(lost, &[node] if self.commits.view.member(node).is_none());
-        let leaves_the_commit = || {
-            self.can_fail_over()
-                && 2 * lost.len() < self.view.members.len()
-                && self.spare_parities(lost).is_some()
-                && self.commits.has_checkpoints_on(is_left)
-        };
+        self.can_evict(lost) && (self.has_committed_with_three() || self.is_newcomer(lost))
+    }
+
+    /// The same, for a caller that has counted the voters.
+    pub fn can_evict(&self, lost: &[NodeId]) -> bool {
+        let is_minority = 2 * lost.len() < self.view.members.len();
         (1..=self.view.shape.tolerance.losses()).contains(&lost.len())
             && lost.iter().all(|&node| self.view.member(node).is_some())
-            && leaves_a_copy
-            && (is_newcomer || leaves_the_commit())
+            && self.leaves_a_copy(lost)
+            && (self.is_newcomer(lost) || self.can_fail_over() && is_minority && self.leaves_the_commit(lost))
+    }
+
+    /// A member that came after the last commit has no memory yet.
+    fn is_newcomer(&self, lost: &[NodeId]) -> bool {
+        !self.commits.exposed && matches!(lost, &[node] if self.commits.view.member(node).is_none())
+    }
+
+    pub(super) fn leaves_a_copy(&self, lost: &[NodeId]) -> bool {
+        self.replicas.current.iter().any(|replica| replica.seeded && self.is_left(replica.node, lost))
+    }
+
+    pub(super) fn leaves_the_commit(&self, lost: &[NodeId]) -> bool {
+        self.spare_parities(lost).is_some()
+            && self.commits.has_checkpoints_on(|node| self.is_left(node, lost))
+    }
+
+    fn is_left(&self, node: NodeId, lost: &[NodeId]) -> bool {
+        !lost.contains(&node) && self.view.member(node).is_some()
     }
 
     /// Whether every stripe is complete, and nothing is being rebuilt.

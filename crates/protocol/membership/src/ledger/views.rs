@@ -59,7 +59,18 @@ impl Ledger {
     }
 
     pub(super) fn evict(&mut self, lost: &[NodeId], doubtful_disks: &[NodeId], changes: &mut Vec<Change>) {
+        self.fail_over(lost, None, doubtful_disks, changes);
+    }
+
+    pub(super) fn fail_over(
+        &mut self,
+        lost: &[NodeId],
+        joiner: Option<Member>,
+        doubtful_disks: &[NodeId],
+        changes: &mut Vec<Change>,
+    ) {
         let (mut rest, epoch) = (self.successor(), self.commits.epoch);
+        rest.members.extend(joiner);
         let evicted = Vec::from_iter(rest.members.extract_if(.., |member| lost.contains(&member.id)));
         // From here on the ledger speaks of the new view, so that a drain is judged by who is left.
         self.view = Arc::new(rest.clone());

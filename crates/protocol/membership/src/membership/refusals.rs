@@ -4,7 +4,7 @@ use spanvm_units::{NodeId, ViewId};
 
 use super::Membership;
 use crate::event::FreezeReason;
-use crate::ledger::Command;
+use crate::ledger::{Command, Ledger};
 use crate::message::Body;
 
 impl Membership {
@@ -41,6 +41,9 @@ impl Membership {
 
     /// Why the vCPUs must stop, if they must.
     pub(crate) fn freeze_reason(&self) -> Option<FreezeReason> {
+        if let Some(node) = self.ledger().and_then(Ledger::abandoned) {
+            return Some(FreezeReason::Silent(vec![node]));
+        }
         self.detector.freeze_reason().or_else(|| self.freezing_refusal().cloned().map(FreezeReason::Refusal))
     }
 

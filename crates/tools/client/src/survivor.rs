@@ -1,0 +1,68 @@
+//! Evicting one member of a pair. The state folder is the third party that keeps the last [`Warrant`], so only one side of a partition goes on.
+
+use spanvm_control::{GuestState, GuestStatus, Request, folder};
+use spanvm_disk::RunId;
+use spanvm_job::if_present;
+use spanvm_membership::Warrant;
+use spanvm_units::NodeId;
+
+use crate::maintenance::PATIENCE;
+use crate::target::Target;
+use crate::{Error, StateFolder, Subject, route, say};
+
+/// Whether the other member has given up `gone`. If it waits for that one, it is asked once to do so.
+pub(crate) fn has_given_up(
+    subject: &Subject,
+    target: &Target,
+    status: &GuestStatus,
+    gone: NodeId,
+) -> Result<bool, Error> {
+    let refuse = |reason| Err(Error::EvictionRefused { node: gone, reason });
+    let Subject::State(state) = subject else {
+        return refuse(
+            "one of two nodes is evicted only with the run's `--state`, so that both can never go on",
+        );
+    };
+    let describe = |address| route::open(address, &target.keys, PATIENCE)?.describe();
+    let survivor = status.roster.members().find(|member| member.id != gone).expect("a pair has another");
+    // What the other side says is no ground for a warrant.
+    let account = describe(survivor.address).ok().filter(|node| node.member.id == survivor.id);
+    let Some(own) = account.as_ref().and_then(|node| node.guest(target.run)) else {
+        return refuse("the only other node does not answer: see `spanvm status`");
+    };
+    if own.abandoned == Some(gone) {
+        say("the guest goes on once a node has been added: keep the last one up");
+        return Ok(true);
+    } else if own.state != GuestState::Frozen
+        || own.roster.view != status.roster.view
+        || !own.awaited.is_empty()
+    {
+        return Ok(false);
+    }
+    let next = |last| Warrant::after(last, survivor.id, gone, own.epoch);
+    let Some(warrant) = record(state, target.run, next)? else {
+        return refuse("the other node has been evicted already, so only this one can go on");
+    };
+    let request = Request::GoOnAlone { run: target.run, warrant };
+    let _ = route::open(survivor.address, &target.keys, PATIENCE).and_then(|mut to| to.order(&request));
+    Ok(false)
+}
+
+/// Replaces the run's last warrant, and syncs the new one before anybody sees it.
+fn record(
+    state: &StateFolder,
+    run: RunId,
+    next: impl FnOnce(Option<Warrant>) -> Option<Warrant>,
+) -> Result<Option<Warrant>, Error> {
+    let (path, lock_path) = (state.path().join("warrant.json"), state.path().join("warrant.lock"));
+    let _lock = loop {
+        if let Some(lock) = folder::lock(&lock_path).map_err(Error::file("write", &lock_path))? {
+            break lock;
+        }
+    };
+    let last: Option<(RunId, Warrant)> =
+        if_present(folder::load_json(&path)).map_err(Error::file("read", &path))?;
+    let Some(warrant) = next(last.filter(|last| last.0 == run).map(|last| last.1)) else { return Ok(None) };
+    folder::save_json_durably(&path, &(run, warrant)).map_err(Error::file("write", &path))?;
+    Ok(Some(warrant))
+}

@@ -1,0 +1,22 @@
+# A pair outlives either member
+
+**The problem.** [A guest on two nodes spoke](bugs/stdout-on-two-nodes.md), and lost what it had shown with either node. Yet each node mirrors the other, and with two voters every commit is in both logs.
+
+**The rule.** On a warrant, the survivor removes the other voter with no majority, and commits its whole log. The guest stays frozen until an applicant is ready, which comes in with the failover's view.
+The survivor refuses if its log, read to the end, has a third member or voter, or does not leave it all of the last commit.
+
+**Who decides.** Each side of a partition sees just what a survivor sees, so no rule on the nodes can choose one. Only the first option was built.
+
+| Option | Verdict |
+|---|---|
+| The state folder keeps the last warrant, under a lock. | Chosen. A run has one such folder. `evict --config` is refused for a pair. A copy of the folder is a second judge, so the manual forbids that. |
+| A new process at the other's address is the proof. | Sound alone, but a dead server's address may never return. Beside `evict` it is unsound: one side goes on and dies, and the stale side then sees it replaced. |
+| The survivor suspends alone. | Both sides could, so it needs a judge too, and `resume` would have to do without the second witness that spends a snapshot. |
+| The gate closes on two nodes. | Every loss of one in three would be an outage. |
+
+A warrant that never arrived must not bar the other side for ever, nor work later. So it names an epoch, and is void once the survivor has logged a later commit. Any later commit of the pair proves that.
+
+A view of one member was rejected: backups, stripes and the planner all assume two. With the joiner in it, the view looks like that after the loss of one in three.
+
+**The search.** `exhaustive::pair` plays the production `Membership` and `Warrant`. It splits the network after every message of two commits, and of a third node's join, and tries every sequence of up to five moves by the operator,
+or four in a join. Messages arrive in the order in which they were sent. Three planted bugs each let both sides go on.
