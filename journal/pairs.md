@@ -19,4 +19,4 @@ A warrant that never arrived must not bar the other side for ever, nor work late
 A view of one member was rejected: backups, stripes and the planner all assume two. With the joiner in it, the view looks like that after the loss of one in three.
 
 **The search.** `exhaustive::pair` plays the production `Membership` and `Warrant`. It splits the network after every message of two commits, and of a third node's join, and tries every sequence of up to five moves by the operator,
-or four in a join. Messages arrive in the order in which they were sent. Three planted bugs each let both sides go on.
+or four in a join. Messages arrive in the order in which they were sent. It catches three planted bugs. Two let both sides go on, and the third fails an assertion.

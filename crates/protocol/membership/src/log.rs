@@ -133,7 +133,7 @@ impl Log {
         while self.has_work() {
             changes.append(&mut self.work(out));
         }
-        assert_eq!(self.ledger().and_then(Ledger::abandoned), Some(other));
+        assert_eq!(self.ledger().and_then(Ledger::abandoned), Some(other), "a vote is taken in vain");
         changes
     }
 

@@ -238,13 +238,16 @@ fn one_side_goes_on_when_a_pair_splits_as_a_third_joins() {
 /// A release build has no planted bugs.
 #[cfg(debug_assertions)]
 #[test]
-fn planted_bugs_let_both_sides_go_on() {
+fn planted_bugs_in_warrants_are_caught() {
     for (bug, test) in
         [("two-survivors", "one_side_of"), ("late-warrant", "one_side_of"), ("unread-tail", "one_side_goes")]
     {
         let mut search = std::process::Command::new(std::env::current_exe().unwrap());
         let output = search.env("SPANVM_PLANT", bug).arg(format!("pair::{test}")).output().unwrap();
         let report = String::from_utf8_lossy(&output.stdout);
-        assert!(report.contains("both sides"), "{bug} escaped: {report}");
+        assert!(
+            report.contains("both sides") || report.contains("a vote is taken in vain"),
+            "{bug} escaped: {report}"
+        );
     }
 }
