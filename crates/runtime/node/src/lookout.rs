@@ -153,13 +153,11 @@ impl Lookout<'_> {
             |address, id| peers.iter().any(|it| it.member.address == address && it.member.id != id);
         let members = || ours.roster.members();
         self.replaced.extend(members().filter(|it| is_replaced(it.address, it.id)).map(|it| it.id));
-        let can_go_on = ours.shape.tolerance.losses() > 1 && ours.awaited.is_empty();
-        let is_saving = matches!(ours.suspension, Suspension::Saving(_)) && !can_go_on;
-        is_beyond_hope(
-            members().count(),
-            members().filter(|it| self.replaced.contains(&it.id)).count(),
-            is_saving,
-        )
+        let (count, replaced) =
+            (members().count(), members().filter(|it| self.replaced.contains(&it.id)).count());
+        // Any other member that is silent may come back, so only the replaced ones count against the guest.
+        let may_go_on = ours.awaited.is_empty() || ours.roster.may_lose_two && replaced <= 2;
+        is_beyond_hope(count, replaced, matches!(ours.suspension, Suspension::Saving(_)) && !may_go_on)
     }
 
     /// A joiner may wait for as long as a rebuild takes, but only for a guest that is still the one that it is calling.
