@@ -3,7 +3,10 @@
 **The problem.** [A guest on two nodes spoke](bugs/stdout-on-two-nodes.md), and lost what it had shown with either node. Yet each node mirrors the other, and with two voters every commit is in both logs.
 
 **The rule.** On a warrant, the survivor removes the other voter with no majority, and commits its whole log. The guest stays frozen until an applicant is ready, which comes in with the failover's view.
-The survivor refuses if its log, read to the end, has a third member or voter, or does not leave it all of the last commit.
+The survivor refuses unless its log, read to the end, leaves it all of the last commit.
+
+At first it refused too if that log had a third member or voter, which I took for a gap of two round trips. The simulator hit it within 50 seeds, since a cut link holds it open.
+Now a third member with no vote takes the newcomer's place. If the log gives it a vote, the other two may have gone on, so the warrant only makes that vote count at once, and a majority decides.
 
 **Who decides.** Each side of a partition sees just what a survivor sees, so no rule on the nodes can choose one. Only the first option was built.
 
@@ -19,4 +22,4 @@ A warrant that never arrived must not bar the other side for ever, nor work late
 A view of one member was rejected: backups, stripes and the planner all assume two. With the joiner in it, the view looks like that after the loss of one in three.
 
 **The search.** `exhaustive::pair` plays the production `Membership` and `Warrant`. It splits the network after every message of two commits, and of a third node's join, and tries every sequence of up to five moves by the operator,
-or four in a join. Messages arrive in the order in which they were sent. It catches three planted bugs. Two let both sides go on, and the third fails an assertion.
+or four in a join. Messages arrive in the order in which they were sent. Three planted bugs each let both sides go on.

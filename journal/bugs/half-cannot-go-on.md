@@ -7,6 +7,4 @@
 **Fix.** None was built. [The rule for a pair](../pairs.md) rests on every commit being in the survivor's log. Here that takes four voters or a commit that waits for every voter,
 and then a takeover by two survivors whose logs differ.
 
-A pair has such a moment too. For two round trips of a third node's join, the survivor's log shows three members that it cannot know to be agreed. It then refuses to go on, since the other two may have.
-
 **Test.** In `tests/defects`, `cluster/damaged-spill-among-four` and `stalls/hung-spill-among-four` are expected failures.

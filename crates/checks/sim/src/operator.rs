@@ -25,18 +25,20 @@ impl World {
     pub fn rescue_survivor(&mut self) -> Result<bool, Violation> {
         let (left, gone): (Vec<_>, Vec<_>) =
             self.view.members.iter().map(|it| it.id).partition(|id| self.nodes.contains_key(id));
-        let (&[survivor], &[gone]) = (&left[..], &gone[..]) else { return Ok(false) };
+        let &[gone] = &gone[..] else { return Ok(false) };
+        let Some(survivor) =
+            left.iter().copied().find(|id| self.nodes[id].engine.membership().outlivable == Some(gone))
+        else {
+            ensure!(
+                left.len() > 1 || self.last_shown_in != self.view.id,
+                "a pair has spoken, and does not outlive node {gone}"
+            );
+            return Ok(false);
+        };
         let engine = &self.nodes[&survivor].engine;
         Warrant::after(None, survivor, gone, engine.membership().epoch)
             .into_iter()
             .for_each(|it| engine.go_on_alone(it));
-        if engine.membership().abandoned.is_none() {
-            ensure!(
-                self.last_shown_in != self.view.id,
-                "a pair has spoken, and does not outlive node {gone}"
-            );
-            return Ok(false);
-        }
         self.note(format!("node {survivor} gives up node {gone}"));
         self.coverage.outlived_pairs += 1;
         (self.nemesis.may_have_lost_two, self.nemesis.last_fault_at) = (false, self.now);

@@ -104,36 +104,44 @@ impl Log {
         2 * absent.count() < self.voters().count()
     }
 
-    /// The last commit in this log, if this node could go on from it without the only other voter.
+    /// The last commit in this log, if two nodes vote and the guest could go on from it without the `other`.
     ///
-    /// That one can have committed nothing that this log lacks, but may have committed all of it. So every entry counts.
-    /// If they give a third node a vote, those two may have gone on.
+    /// While those are the voters, nothing is committed that either log lacks, but all of it may be. So every entry counts.
     pub fn last_commit_without(&self, other: NodeId) -> Option<Epoch> {
-        let me = NodeId(self.raft.raft.id as u32);
-        let is_a_pair = self.voters().count() == 2 && self.voters().all(|it| it == me || it == other);
+        let is_a_pair = self.voters().count() == 2 && self.voters().any(|it| it == other);
         let mut ledger = self.ledger().filter(|_| is_a_pair)?.clone();
-        for record in self.raft.store().unapplied().filter(|_| !planted("unread-tail")).filter_map(Record::of)
-        {
-            match record {
-                Record::Command(command, _) => ledger.apply(command, &mut Vec::new()),
-                Record::Role(_, Role::Voter) => return None,
-                Record::Role(..) => {}
+        for record in self.raft.store().unapplied().filter_map(Record::of) {
+            if let Record::Command(command, _) = record {
+                ledger.apply(command, &mut Vec::new());
             }
         }
         ledger.can_abandon(other).then_some(ledger.commits.epoch)
     }
 
     /// Takes the other's vote with no majority, and commits the whole log. That is safe only if the other never does the same.
+    ///
+    /// If the log gives a third node a vote, those two may have gone on. That vote then counts at once, and a majority decides as usual.
     pub fn abandon(&mut self, other: NodeId, out: &mut Outbox) -> Vec<Change> {
+        let third = self.raft.store().unapplied().find_map(|entry| match Record::of(entry) {
+            Some(Record::Role(node, Role::Voter)) => Some(node),
+            _ => None,
+        });
+        let mut changes = Vec::new();
+        if let Some(third) = third.filter(|_| !planted("unread-tail")) {
+            self.change_role(third, Role::Voter);
+            return changes;
+        }
         self.cancel_hand_over();
         self.change_role(other, Role::Out);
         self.raft.campaign().expect("a voter may stand");
         assert!(self.propose(Command::Abandon(other)), "the only voter does not lead");
-        let mut changes = Vec::new();
         while self.has_work() {
             changes.append(&mut self.work(out));
         }
-        assert_eq!(self.ledger().and_then(Ledger::abandoned), Some(other), "a vote is taken in vain");
+        assert!(
+            self.ledger().is_some_and(|it| it.admission.departed.contains_key(&other)),
+            "a vote is taken in vain"
+        );
         changes
     }
 

@@ -193,13 +193,21 @@ impl Membership {
 
     /// Gives up the other member of a pair, if that is silent and this one holds all of the guest. A new node must then join.
     pub fn go_on_alone(&mut self, Warrant { survivor, gone, through }: Warrant) {
-        let is_due = survivor == self.me.id && self.departure.is_none() && self.detector.is_silent(gone);
+        let is_due = survivor == self.me.id && self.outlivable() == Some(gone);
         let Some(log) = self.log.as_mut().filter(|_| is_due) else { return };
         if log.last_commit_without(gone).is_some_and(|epoch| epoch <= through || planted("late-warrant")) {
             log.abandon(gone, &mut self.out).into_iter().for_each(|change| self.handle_change(change));
             self.follow_ledger();
             self.settle(true);
         }
+    }
+
+    /// The only other voter, if that is silent here and the guest could go on without it.
+    pub(crate) fn outlivable(&self) -> Option<NodeId> {
+        let (me, log) = (self.me.id, self.log.as_ref().filter(|_| self.departure.is_none())?);
+        let other =
+            log.voters().find(|&voter| voter != me).filter(|_| log.voters().any(|voter| voter == me))?;
+        (self.detector.is_silent(other) && log.last_commit_without(other).is_some()).then_some(other)
     }
 
     /// Asks once for leave to stop as if by a crash. Once [`Membership::status`] shows that, this node must stop.

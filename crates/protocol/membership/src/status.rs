@@ -56,6 +56,8 @@ pub struct Status {
     pub can_spare_silent: bool,
     /// The member of a pair that the other has given up, until a new node has taken its place.
     pub abandoned: Option<NodeId>,
+    /// The member that this one would give up on a warrant.
+    pub outlivable: Option<NodeId>,
     /// The nodes that are waiting to be taken in.
     pub joining: Vec<NodeId>,
     /// The member that is being drained.
@@ -106,6 +108,7 @@ impl Membership {
             log_entries: log.map_or(0, Log::len),
             can_spare_silent: self.can_spare(&silent) || self.can_outlive(&silent),
             silent,
+            outlivable: self.outlivable(),
             abandoned: ledger.and_then(Ledger::abandoned),
             joining: ledger
                 .iter()

@@ -108,6 +108,8 @@ pub struct GuestStatus {
     pub awaited: Vec<NodeId>,
     /// The member of a pair that the other has given up, until a new node has taken its place.
     pub abandoned: Option<NodeId>,
+    /// The member that this one would give up on a warrant.
+    pub outlivable: Option<NodeId>,
     /// How often it has lost a member and gone on.
     pub failovers: u32,
     /// What has happened to it, oldest first, in sentences for the user.

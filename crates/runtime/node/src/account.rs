@@ -53,6 +53,7 @@ pub(crate) fn status(run: RunId, guest: &Guest) -> Option<GuestStatus> {
         leader: membership.leader,
         roster,
         awaited: if membership.can_spare_silent { Vec::new() } else { membership.silent },
+        outlivable: membership.outlivable,
         abandoned: membership.abandoned,
         failovers: membership.failovers,
         history: membership.history,

@@ -6,7 +6,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use spanvm_control::{CallError, Connection, GuestStatus, Request};
-use spanvm_units::NodeId;
+use spanvm_units::{MIN_PROTECTED_MEMBERS, NodeId};
 
 use crate::local::LocalNodes;
 use crate::state::Nodes;
@@ -98,18 +98,16 @@ pub fn evict(subject: &Subject, names: &[NodeName]) -> Result<(), Error> {
                 reason: "the guest cannot go on without its silent nodes: see `spanvm status`",
             });
         }
-        if status.roster.assignments.len() == 2 {
-            if survivor::has_given_up(subject, &target, &status, node)? {
-                return Ok(());
-            }
-            wait.explain("for the other node to find this one silent: see `spanvm status`");
-        } else {
-            wait.explain("for the other nodes to go on, which they do once every silent node is named: see `spanvm status`");
-            // A request that is lost is made again.
-            let request = Request::Evict { run: target.run, nodes: nodes.clone() };
-            let tell = |address| Connection::open(address, &target.keys, PATIENCE)?.order(&request);
-            let _ = status.roster.members().any(|it| !nodes.contains(&it.id) && tell(it.address).is_ok());
+        if status.roster.assignments.len() <= MIN_PROTECTED_MEMBERS
+            && survivor::has_given_up(subject, &target, &status, node)?
+        {
+            return Ok(());
         }
+        wait.explain("for the other nodes to go on, which they do once every silent node is named: see `spanvm status`");
+        // A request that is lost is made again.
+        let request = Request::Evict { run: target.run, nodes: nodes.clone() };
+        let tell = |address| Connection::open(address, &target.keys, PATIENCE)?.order(&request);
+        let _ = status.roster.members().any(|it| !nodes.contains(&it.id) && tell(it.address).is_ok());
         sleep(INTERVAL);
         status = status_of(&mut target)?;
     }

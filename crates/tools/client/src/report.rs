@@ -460,6 +460,7 @@ mod tests {
             let status = GuestStatus {
                 awaited: Vec::new(),
                 abandoned: None,
+                outlivable: None,
                 run: RunId(1),
                 shape: spanvm_membership::Shape::new(1, 1, 3, true),
                 state,

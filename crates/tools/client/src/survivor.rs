@@ -1,16 +1,16 @@
 //! Evicting one member of a pair. The state folder is the third party that keeps the last [`Warrant`], so only one side of a partition goes on.
 
-use spanvm_control::{GuestState, GuestStatus, Request, folder};
+use spanvm_control::{GuestStatus, Request, folder};
 use spanvm_disk::RunId;
 use spanvm_job::if_present;
 use spanvm_membership::Warrant;
-use spanvm_units::NodeId;
+use spanvm_units::{Member, NodeId};
 
 use crate::maintenance::PATIENCE;
 use crate::target::Target;
 use crate::{Error, StateFolder, Subject, route, say};
 
-/// Whether the other member has given up `gone`. If it waits for that one, it is asked once to do so.
+/// Whether a member has given up `gone`, and waits for a new node. One that waits for a warrant is sent one.
 pub(crate) fn has_given_up(
     subject: &Subject,
     target: &Target,
@@ -18,27 +18,25 @@ pub(crate) fn has_given_up(
     gone: NodeId,
 ) -> Result<bool, Error> {
     let refuse = |reason| Err(Error::EvictionRefused { node: gone, reason });
+    let account_of = |member: &Member| {
+        let node = route::open(member.address, &target.keys, PATIENCE).ok()?.describe().ok()?;
+        Some((*member, node.guest(target.run).filter(|_| node.member.id == member.id)?.clone()))
+    };
+    // Only a survivor's own account is a ground for a warrant.
+    let mut accounts = status.roster.members().filter(|member| member.id != gone).filter_map(account_of);
+    let Some((survivor, own)) = accounts.find(|(_, own)| own.abandoned.or(own.outlivable) == Some(gone))
+    else {
+        return Ok(false);
+    };
+    if own.abandoned.is_some() {
+        say("the guest goes on once a node has been added: keep the last one up");
+        return Ok(true);
+    }
     let Subject::State(state) = subject else {
         return refuse(
             "one of two nodes is evicted only with the run's `--state`, so that both can never go on",
         );
     };
-    let describe = |address| route::open(address, &target.keys, PATIENCE)?.describe();
-    let survivor = status.roster.members().find(|member| member.id != gone).expect("a pair has another");
-    // What the other side says is no ground for a warrant.
-    let account = describe(survivor.address).ok().filter(|node| node.member.id == survivor.id);
-    let Some(own) = account.as_ref().and_then(|node| node.guest(target.run)) else {
-        return refuse("the only other node does not answer: see `spanvm status`");
-    };
-    if own.abandoned == Some(gone) {
-        say("the guest goes on once a node has been added: keep the last one up");
-        return Ok(true);
-    } else if own.state != GuestState::Frozen
-        || own.roster.view != status.roster.view
-        || !own.awaited.is_empty()
-    {
-        return Ok(false);
-    }
     let next = |last| Warrant::after(last, survivor.id, gone, own.epoch);
     let Some(warrant) = record(state, target.run, next)? else {
         return refuse("the other node has been evicted already, so only this one can go on");

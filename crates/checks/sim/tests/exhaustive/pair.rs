@@ -167,7 +167,7 @@ impl Cluster {
         let before = PAIR.map(|id| self.nodes[&id].status().epoch);
         self.side.iter_mut().for_each(|side| _ = side.insert(NodeId(5)));
         [NodeId(5), NodeId(6)].into_iter().for_each(|id| self.join(id));
-        self.run(10)?;
+        self.run(20)?;
         Ok(PAIR.iter().zip(before).filter(|(id, before)| self.nodes[id].status().epoch > *before).count())
     }
 }
@@ -214,10 +214,9 @@ fn search(third: Option<usize>, most_moves: usize) {
             let outcome = play(third, messages, &moves)
                 .unwrap_or_else(|flaw| panic!("{flaw}, in a split after {messages} messages and {moves:?}"));
             let Some(has_gone_on) = outcome else { break };
-            assert!(
-                has_gone_on || third.is_some() || moves.len() > 2,
-                "no side goes on after {messages} messages"
-            );
+            let is_beside_third = third.is_none_or(|at| moves == [Move::Ask(at), Move::Deliver(at)]);
+            let must_go_on = moves.len() == 2 && is_beside_third;
+            assert!(has_gone_on || !must_go_on, "no side goes on after {messages} messages and {moves:?}");
             schedules += 1;
         }
     }
@@ -245,9 +244,6 @@ fn planted_bugs_in_warrants_are_caught() {
         let mut search = std::process::Command::new(std::env::current_exe().unwrap());
         let output = search.env("SPANVM_PLANT", bug).arg(format!("pair::{test}")).output().unwrap();
         let report = String::from_utf8_lossy(&output.stdout);
-        assert!(
-            report.contains("both sides") || report.contains("a vote is taken in vain"),
-            "{bug} escaped: {report}"
-        );
+        assert!(report.contains("both sides"), "{bug} escaped: {report}");
     }
 }

@@ -10,9 +10,9 @@ use crate::event::Departure;
 use crate::suspension::Suspension;
 
 impl Ledger {
-    /// Whether the members are two, and the other holds all of the last commit.
+    /// Whether the rest hold all of the last commit. There are more than two members only while a third waits for its vote.
     pub fn can_abandon(&self, node: NodeId) -> bool {
-        self.view.members.len() == 2
+        (self.view.members.len() == 2 || self.view.members.len() == 3 && self.can_evict(&[node]))
             && self.view.member(node).is_some()
             && self.commits.epoch > Epoch(0)
             && self.snapshots.suspension != Suspension::Done
@@ -27,6 +27,9 @@ impl Ledger {
     }
 
     pub(super) fn abandon(&mut self, node: NodeId, changes: &mut Vec<Change>) {
+        if self.view.members.len() > 2 {
+            return self.evict(&[node], &[], changes);
+        }
         self.commits.exposed = true;
         self.record(format!("node {node} is gone for good, so the guest waits for a new node"));
         self.depart(node, Departure::Evicted, changes);
