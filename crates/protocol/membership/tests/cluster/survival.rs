@@ -2,7 +2,7 @@
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use spanvm_membership::{Shape, State};
+use spanvm_membership::{Shape, State, Warrant};
 use spanvm_units::{Medium, NodeId, Tolerance};
 
 use crate::world::{RAM_PAGES, Setup, World, ms, secs};
@@ -39,7 +39,7 @@ fn run_surviving(world: &mut World, losses: usize, seconds: u64) {
     });
 }
 
-/// Declares dead members gone, until the guest runs without them.
+/// Declares dead members gone, until the guest runs without them. The survivor of a pair gets a warrant and a new node.
 fn evict(world: &mut World, dead: &[NodeId]) {
     let runs = |world: &World| {
         world.members().iter().all(|it| !dead.contains(it) && world.status(*it).state == State::Running)
@@ -48,8 +48,17 @@ fn evict(world: &mut World, dead: &[NodeId]) {
         if runs(world) {
             return;
         }
-        for node in world.nodes.values_mut() {
+        let mut needs_node = false;
+        for (&id, node) in &mut world.nodes {
             dead.iter().for_each(|&it| node.membership.declare_gone(it));
+            let status = node.membership.status();
+            if let Some(gone) = status.outlivable {
+                node.membership.go_on_alone(Warrant::after(None, id, gone, status.epoch).unwrap());
+                needs_node = true;
+            }
+        }
+        if needs_node {
+            join(world, RAM_PAGES);
         }
         world.run(ms(100));
     }

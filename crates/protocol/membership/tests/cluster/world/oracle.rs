@@ -81,10 +81,11 @@ impl Oracle {
         // Only where parity has no room may a guest that is not protected lose a node, whose own slabs have parity.
         let is_cramped =
             self.given_up.contains(&before.id) || before.members.iter().any(|it| it.spill_pages != u32::MAX);
-        // A second parity allows a failover in a repair.
+        // A second parity allows a failover in a repair, and a mirror that of a pair.
         let could_spare = has_two
             && then.members.len().min(before.members.len()) >= 3
             && has_parity_for(&before, was_whole, &gone)
+            || then.members.len() == 2 && has_parity_for(&before, was_whole, &gone)
             || self.survives_loss_of(|home| gone.contains(&home) || !is_cramped);
         let keeps_copies = copies.len() >= before.replicas.iter().filter(|it| it.seeded).count().min(2);
         assert!(keeps_copies || !gone.is_empty(), "a copy was given up that the guest needs");
