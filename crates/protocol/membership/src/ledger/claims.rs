@@ -23,6 +23,7 @@ impl Ledger {
         self.planner.spill_pages.insert(short, 0);
         (self.planner.moving, self.unsettled) = (None, true);
         self.record(format!("the folder of node {short} is full or hung, so the new parity is not made"));
+        self.tell_of_last_parity();
         changes.push(Change::ClaimFailed);
     }
 }

@@ -25,6 +25,7 @@ impl Ledger {
         self.record(format!(
             "the disk of node {node} is full, failing or hung, so its second parity is given up"
         ));
+        self.tell_of_last_parity();
         changes.push(Change::ParityGivenUp);
         self.unsettled = true;
         if self.view.is_held() {
@@ -32,6 +33,13 @@ impl Ledger {
             self.enter(self.successor(), changes);
         }
         self.review();
+    }
+
+    /// To be called when parity has been given up. It goes into the history, since `status` may never be asked before it is mended.
+    pub(super) fn tell_of_last_parity(&mut self) {
+        if self.view.shape.tolerance.losses() > 1 && self.spare_parities(&[]) == Some(1) {
+            self.record("the guest runs on its last parity until more is made".into());
+        }
     }
 
     /// The degraded stripes' parities that are still kept up to date. They outlast the repair if there was no room for others.
