@@ -9,8 +9,8 @@ That was on ext4 with `discard` and no journal. With a journal and no `discard`,
 **Cause.** Before it saves its share, a node retires every free frame beyond its claim, even if its folder has room to spare. `Spill::retire_beyond` takes one frame at a time:
 it reads the page back if it is stored, and punches a hole of 4 KiB. The node was in that `fallocate` in 71 samples of 100.
 
-**Fix.** A node whose folder has twice the room that the shares need gives no frames back.
+**Fix.** A node whose folder has twice the room that the shares need gives no frames back. Any other sorts its free frames, and punches each run of neighbours in one call.
 
-**Cost.** On smaller folders a suspension is still that slow. To punch runs of frames at once would mend that, and was not tried.
+**Cost.** Free frames that lie between used ones still take a call each. A fault may wait for a run of up to 4 MiB.
 
-**Test.** `tests/defects/stalls/suspend-crawls-after-a-spill`.
+**Test.** `tests/defects/stalls/suspend-crawls-after-a-spill` and `suspend-crawls-on-small-folders`.

@@ -234,8 +234,8 @@ impl Pool {
         self.spill.file.as_deref()
     }
 
-    /// Gives back the block of one free frame of the file, if that has more than so many pages. Says whether it did.
-    pub fn retire_frame_beyond(&self, pages: usize) -> io::Result<bool> {
+    /// Gives back the blocks of some free frames of the file, if that has more than so many pages. Says whether it did.
+    pub fn retire_frames_beyond(&self, pages: usize) -> io::Result<bool> {
         self.spill.retire_beyond(pages)
     }
 

@@ -327,7 +327,7 @@ fn free_frames_give_their_blocks_back_and_the_rest_can_still_be_mended() {
         let (pool, mut frames) = spill(&file);
         let freed = || (0..SPILLED).filter(|number| number % 3 != 0);
         freed().for_each(|number| pool.free(frames[number]));
-        while pool.retire_frame_beyond(0).unwrap() {}
+        while pool.retire_frames_beyond(0).unwrap() {}
         let (spill_file, kept) = (pool.spill_file().unwrap(), SPILLED.div_ceil(3));
         assert_eq!((spill_file.held_bytes(), pool.usage().spilled_pages), (kept as u64 * PAGE, kept));
         spill_file.reserve(SPILLED as u64 * PAGE).unwrap();

@@ -93,7 +93,7 @@ impl Claim {
         let began = Instant::now();
         while file.shorten_towards(file_bytes).unwrap_or(false)
             || pool.logs().shrink_towards(log_bytes).unwrap_or(false)
-            || self.saver.is_some() && pool.retire_frame_beyond(self.pages as usize).unwrap_or(false)
+            || self.saver.is_some() && pool.retire_frames_beyond(self.pages as usize).unwrap_or(false)
         {
             if began.elapsed() > INTERVAL {
                 self.saver.iter().for_each(|saver| _ = saver.try_send(()));
@@ -232,7 +232,7 @@ impl SpillRoom {
             if is_new {
                 engine.handle_claim(claim.view, was_met && !is_unfit);
             }
-            // Frames are given back one by one, which is slow, so a saver that has room twice over does not wait for that.
+            // Scattered frames are slow to give back, so a saver that has room twice over does not wait for that.
             claim
                 .saver
                 .take_if(|_| self.free_bytes(owed_bytes()) / 2 > claim.share_pages * PAGE_BYTES as u64);

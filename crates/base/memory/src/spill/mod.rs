@@ -32,6 +32,8 @@ pub(crate) use pager::checksum_of;
 const STEP_PAGES: usize = 4096;
 /// Unless the disk has no room for so much.
 const LEAST_STEP_PAGES: usize = 32;
+/// A fault may have to wait until so many have been read back.
+const MOST_RETIRED_AT_ONCE: usize = 1024;
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Why a pool cannot go on.
@@ -164,16 +166,21 @@ impl Spill {
         self.state.lock().free.push(frame);
     }
 
-    /// Gives back the block of one free frame, if the file has more than so many. Says whether it did.
+    /// Gives back the blocks of some free frames, if the file has more than so many. Says whether it did.
     pub fn retire_beyond(&self, pages: usize) -> io::Result<bool> {
         let mut state = self.state.lock();
         let held_pages = state.regions.iter().map(Region::pages).sum::<usize>() - state.retired;
         let Some(pager) = self.pager.get().filter(|_| held_pages > pages) else { return Ok(false) };
-        let Some(frame) = state.take() else { return Ok(false) };
+        state.free.sort_unstable_by_key(|frame| frame.as_ptr().addr());
+        let count = MOST_RETIRED_AT_ONCE.min(held_pages - pages);
+        let mut frames = Vec::from_iter(std::iter::from_fn(|| state.take()).take(count));
+        let taken = frames.len();
         drop(state);
-        pager.retire(frame).inspect_err(|_| self.free(frame))?;
-        self.state.lock().retired += 1;
-        Ok(true)
+        let outcome = pager.retire(&mut frames);
+        let mut state = self.state.lock();
+        state.retired += taken - frames.len();
+        state.free.extend(frames);
+        outcome.map(|()| taken > 0)
     }
 
     pub fn expect_use(&self, frame: Frame) {

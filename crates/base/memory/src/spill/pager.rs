@@ -11,7 +11,7 @@
 //! either comes before the copy, or faults and waits for the shard's lock. It leaves only once the disk has taken it, since
 //! the host forgets a page whose write-back has failed.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
@@ -141,13 +141,31 @@ impl Pager {
         self.failures.outlast(|| self.make_present(shard, slot, true));
     }
 
-    /// Gives back the block of a free frame. If that succeeds, the frame must never be used again.
-    pub fn retire(&self, frame: Frame) -> io::Result<()> {
-        let slot = self.slot_at(frame.as_ptr().addr()).expect("the frame is this pager's");
-        let mut shard = self.shards[slot.page % SHARDS].lock();
-        self.forget_stored(&mut shard, slot);
-        self.file.punch(slot.offset()..slot.offset() + PAGE_BYTES as u64)?;
-        *shard.state_of(slot) = State::Retired;
+    /// Gives back the blocks of some free frames, and removes those frames from the list. They must never be used again.
+    ///
+    /// Neighbours in the file go in one call, since each call may wait for the disk.
+    pub fn retire(&self, frames: &mut Vec<Frame>) -> io::Result<()> {
+        let slot_of = |frame: &Frame| self.slot_at(frame.as_ptr().addr()).expect("the frame is this pager's");
+        frames.sort_by_cached_key(|frame| slot_of(frame).page);
+        let slots = Vec::from_iter(frames.iter().map(slot_of));
+        for run in slots.chunk_by(|a, b| a.page + 1 == b.page).rev() {
+            run.iter().for_each(|slot| self.read_ahead(slot.frame));
+            // No frame of the run may be written out meanwhile. Nobody else holds two of these locks.
+            let numbers = BTreeSet::from_iter(run.iter().map(|slot| slot.page % SHARDS));
+            let mut shards = BTreeMap::from_iter(numbers.into_iter().map(|at| (at, self.shards[at].lock())));
+            for (at, shard) in &mut shards {
+                run.iter()
+                    .filter(|slot| slot.page % SHARDS == *at)
+                    .for_each(|&slot| self.forget_stored(shard, slot));
+            }
+            self.file.punch(run[0].offset()..run[0].offset() + (run.len() * PAGE_BYTES) as u64)?;
+            for (at, shard) in &mut shards {
+                run.iter()
+                    .filter(|slot| slot.page % SHARDS == *at)
+                    .for_each(|&slot| *shard.state_of(slot) = State::Retired);
+            }
+            frames.truncate(frames.len() - run.len());
+        }
         Ok(())
     }
 
