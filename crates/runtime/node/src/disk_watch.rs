@@ -66,7 +66,9 @@ fn has_lasted(since: &mut Option<Instant>, holds: bool) -> bool {
 /// Tells the log when this node's bad disk works again. It may hang with that disk.
 pub(crate) fn watch_for_mending(node: &Node) {
     let is_bad = || node.guest().filter(|(_, guest)| guest.ruling().bad_disks.contains(&node.me.id));
-    let is_needed = || node.guest().is_some_and(|(_, guest)| is_needed(&guest.ruling(), node.me.id));
+    let is_needed = |may_cost_a_view| {
+        node.guest().is_some_and(|(_, guest)| is_needed(&guest.ruling(), node.me.id, may_cost_a_view))
+    };
     let expects_loss = || node.guest().is_some_and(|(_, guest)| guest.expects_loss());
     let (mut rest, mut cut_for_need, mut cut_for_loss) = (Duration::ZERO, None::<Instant>, None::<Instant>);
     loop {
@@ -78,7 +80,7 @@ pub(crate) fn watch_for_mending(node: &Node) {
         let began = Instant::now();
         let may_cut = |last: Option<Instant>| last.is_none_or(|at| began - at > RELAPSE);
         while began.elapsed() < rest {
-            if may_cut(cut_for_need) && began.elapsed() > FIRST_REST && is_needed() {
+            if began.elapsed() > FIRST_REST && is_needed(may_cut(cut_for_need)) {
                 cut_for_need = Some(Instant::now());
                 break;
             } else if may_cut(cut_for_loss) && expects_loss() {
@@ -114,11 +116,11 @@ fn repeat_within_view(bad_in: impl Fn() -> Option<ViewId>, report: impl Fn(ViewI
     }
 }
 
-/// Whether writes wait for a second copy that nobody is filling, and that this node could be given.
-fn is_needed(ruling: &Ruling, me: NodeId) -> bool {
+/// Whether the guest lacks a second good copy that nobody is filling. It costs no view to try a disk that has kept its copy.
+fn is_needed(ruling: &Ruling, me: NodeId, may_cost_a_view: bool) -> bool {
     let is_good = |replica: &&Replica| !ruling.bad_disks.contains(&replica.node);
     ruling.replicas.iter().filter(is_good).count() < MIN_COPIES
-        && ruling.replicas.iter().all(|it| it.node != me)
+        && (may_cost_a_view || ruling.replicas.iter().any(|it| it.node == me))
 }
 
 fn is_fit(node: &Node, guest: &Guest) -> bool {
