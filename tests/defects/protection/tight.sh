@@ -5,7 +5,7 @@ tight_nodes() {
     "${spanvm:?}" init lab --cluster "$(seq -s, -f "${net:?}.%g:7100" "$1")" --node-memory "$2" &>/dev/null
     for i in $(seq "$1"); do [ -d "n$i" ] || { mkdir "n$i" && mount -t tmpfs -o size=400M,mode=700 none "n$i"; } || exit 2; done
     up $(seq "$1")
-    "$spanvm" run --config lab/cluster.toml --state s --cpus "${4:-$1}" --memory 400M --kernel "${toy:?}" --append "test=fill bytes=$3 linger=900" >log 2>notices &
+    "$spanvm" run --config lab/cluster.toml --state s --cpus "${4:-$1}" --memory 400M ${FLAGS:+"$FLAGS"} --kernel "${toy:?}" --append "test=fill bytes=$3 linger=900" >log 2>notices &
     pids[0]=$!
     (await grep -q filled log && await survives 2) || unready "the guest never survived two losses: $(tail -n 1 notices)"
 }
