@@ -8,7 +8,7 @@ although each other folder had room for nearly the whole guest. `status` advised
 **Cause.** From reading: `Striper::width` gives a tight guest the widest stripes, which need a part on every member. No narrower ones are tried, and a failover makes parity only if all of it fits.
 
 **Fix.** As for [one-bad-disk-costs-the-second-parity](one-bad-disk-costs-the-second-parity.md). A failover tries such stripes too, if no others fit.
-It takes three members with room. So a guest on three, of which one is full, still waits for room: the other two would each hold five sixths of it.
+It took three members with room, and [now takes two](one-full-folder-stops-three-nodes.md).
 
 **Test.** `tests/defects/protection/one-full-folder-leaves-no-parity`.
 

@@ -50,10 +50,12 @@ impl<'a> Striper<'a> {
         }
     }
 
-    /// Passes over the members that have no room for a share of new parity beside what a view gives them, if there are any and three are left.
+    /// Passes over the members that have no room for a share of new parity beside what a view gives them, if there are any and two are left.
+    ///
+    /// Two are enough for one parity, since each can mirror the other's slabs.
     pub fn passing_over_full(self, view: &View) -> Option<Self> {
         let (members, loads) = (self.members.len(), view.loads());
-        let most_full = members.checked_sub(MIN_PROTECTED_MEMBERS)?;
+        let most_full = members.checked_sub(MIN_PROTECTED_MEMBERS)? + 1;
         let share_pages = self.even_share_pages(members, self.widest(self.most_parities));
         let is_full = |member: &&Member| {
             let mut load = loads.get(&member.id).copied().unwrap_or_default();
@@ -138,7 +140,7 @@ impl<'a> Striper<'a> {
                     && load.spare_on(member) >= shape.reserve_pages().into();
             (may_spill || stays_in_ram) && Room::fits(shape, member, load)
         };
-        if self.most_parities < 2 || members < MIN_PROTECTED_MEMBERS {
+        if self.most_parities < 2 || members - self.full.len() < MIN_PROTECTED_MEMBERS {
             return BTreeSet::new();
         }
         let (mut columns, width) = (self.columns([], &[]), self.widest(2));

@@ -7,6 +7,7 @@ use spanvm_units::{Member, NodeId, View};
 
 use super::{Change, Ledger};
 use crate::event::Departure;
+use crate::suspension::Suspension;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Applicant {
@@ -78,6 +79,30 @@ impl Ledger {
             && !self.commits.exposed
             && (self.is_redundant() || self.commits.view.member(node).is_none())
             && self.can_spare(&[node])
+            && (self.is_suspension_in_vain() || self.could_be_saved_without(node))
+    }
+
+    /// Whether the others' folders would have room for a snapshot, beside all that a failover gives them.
+    ///
+    /// They may be told to stop next. So a member whose loss would leave them none stays, and has the guest suspended while it can be.
+    fn could_be_saved_without(&self, node: NodeId) -> bool {
+        let mut rest = self.successor();
+        rest.members.retain(|member| member.id != node);
+        let rest = self.planner.clone().fail_over(rest, &[node], &[]);
+        (rest.members.iter().zip(rest.rooms())).all(|(member, (_, room))| {
+            room.most_disk_pages() + room.snapshot_pages() <= member.spill_pages.into()
+        })
+    }
+
+    /// Whether these members cannot save the guest either: one has a bad disk, or they have tried.
+    fn is_suspension_in_vain(&self) -> bool {
+        let has_failed = matches!(self.snapshots.suspension, Suspension::Failed(..))
+            && self
+                .snapshots
+                .last
+                .as_ref()
+                .is_some_and(|last| last.holders.iter().all(|&it| self.view.member(it).is_some()));
+        has_failed || !self.planner.bad_disks.is_empty()
     }
 
     pub(super) fn depart(&mut self, node: NodeId, departure: Departure, changes: &mut Vec<Change>) {

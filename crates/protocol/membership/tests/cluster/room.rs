@@ -48,10 +48,8 @@ fn room_that_goes_just_before_a_failover_costs_only_the_new_parity() {
     for hangs in [false, true] {
         let mut world = roomy(4);
         let short = world.members()[1];
-        if hangs {
-            world.hang_folder(short, true)
-        } else {
-            world.fill_folder(short, 0)
+        for node in [short, world.members()[2]] {
+            if hangs { world.hang_folder(node, true) } else { world.fill_folder(node, 0) }
         }
         lose_last(&mut world);
         let status = world.status(short);
@@ -85,6 +83,9 @@ fn room_that_goes_just_before_a_move_leaves_the_guest_protected() {
 fn disk_that_is_only_slow_is_waited_for_in_the_end() {
     let mut world = roomy(4);
     let slow = world.members()[1];
+    // Or the other two would do without it.
+    world.set_spill_room(world.members()[2], 0);
+    world.run(secs(1));
     world.hang_folder(slow, true);
     world.crash(world.members()[3]);
     for view in [2, 3] {
@@ -213,5 +214,33 @@ fn largest_guest_is_protected_again_with_the_room_that_its_plan_asks_for() {
         world.settle();
         assert!(world.oracle.is_protected());
         assert!(world.view().rooms().all(|(_, room)| room.home_pages >= gib(152).into()));
+    }
+}
+
+#[test]
+fn one_full_or_hung_folder_among_three_costs_no_protection() {
+    for hangs in [false, true] {
+        let mut world = roomy(4);
+        let short = world.members()[1];
+        if hangs {
+            world.hang_folder(short, true)
+        } else {
+            world.fill_folder(short, 0)
+        }
+        lose_last(&mut world);
+        assert!(world.status(short).protected && world.oracle.is_protected());
+        assert!(world.view().stripes.iter().all(|stripe| stripe.seeded || stripe.holder != short));
+        lose_last(&mut world);
+    }
+}
+
+#[test]
+fn member_is_excused_only_if_the_rest_could_save_the_guest() {
+    for (spill_pages, is_excused) in [(RAM_PAGES / 4, false), (2 * RAM_PAGES, true)] {
+        let mut world = World::start(Setup { spill_pages, ..Setup::new(3, 1) });
+        let node = world.members()[1];
+        world.nodes.get_mut(&node).unwrap().membership.ask_to_be_excused();
+        world.run(secs(1));
+        assert_eq!(world.status(node).excused, is_excused.then_some(node));
     }
 }
