@@ -1,6 +1,8 @@
 // What the files behind `in-container` offer each other. It soon becomes its command, and so frees nothing.
 #pragma once
 
+#include <sys/stat.h>
+
 #include "runner.h"
 
 // container.c
@@ -10,7 +12,13 @@ __attribute__((format(printf, 1, 2))) char *format(const char *pattern, ...);
 int lock_folder(const char *path);
 
 // container_command.c
+pid_t find_command(void);
 void hold_commands_mounts(int guests, const char *root);
+bool look(int folder, const char *path, struct statx *file);
+bool is_same_file(const struct statx *one, const struct statx *other);
+
+// container_join.c
+bool join_jobs_mounts(const char *root);
 
 // container_links.c
 bool was_shown(const char *path);

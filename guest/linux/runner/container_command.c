@@ -30,26 +30,43 @@ void note_command(void) {
     (void)!symlink(number, PROCESS);
 }
 
+// Zero in a guest that has no job.
+pid_t find_command(void) {
+    char number[16] = "";
+    return readlink(PROCESS, number, sizeof number - 1) < 0 ? 0 : atoi(number);
+}
+
 // `guests` is the mount namespace that this process has just left.
 void hold_commands_mounts(int guests, const char *root) {
-    char number[16] = "";
-    if (readlink(PROCESS, number, sizeof number - 1) < 0 || atoi(number) != getpid())
+    if (find_command() != getpid() || access(MOUNTS, F_OK) == 0)
         return;
     int own = open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC);
-    require(setns(guests, CLONE_NEWNS) == 0 && unlink(PROCESS) == 0 && mknod(MOUNTS, S_IFSOCK, 0) == 0 &&
+    require(setns(guests, CLONE_NEWNS) == 0 && mknod(MOUNTS, S_IFSOCK, 0) == 0 &&
                 mount(format("/proc/self/fd/%d", own), MOUNTS, NULL, MS_BIND, NULL) == 0 && setns(own, CLONE_NEWNS) == 0 &&
                 symlink(root, ROOT) == 0,
             MOUNTS);
 }
 
 // It asks no share's client.
-static bool look(int folder, const char *path, struct statx *file) {
+bool look(int folder, const char *path, struct statx *file) {
     return statx(folder, path, AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, file) == 0;
+}
+
+bool is_same_file(const struct statx *one, const struct statx *other) {
+    return one->stx_ino == other->stx_ino && one->stx_dev_major == other->stx_dev_major && one->stx_dev_minor == other->stx_dev_minor;
+}
+
+// A fetch may name any of the guest's paths, as in `spanvm cp /mnt`.
+static bool is_wanted(const char *path) {
+    struct statx present;
+    return was_shown(path) || (getpid() != 1 && strcmp(path, "/") != 0 && look(AT_FDCWD, path, &present));
 }
 
 // The runner still needs its own /dev and /proc. A mount that lies hidden under another has no path.
 static void adopt(const char *path, int guests, int own, int root) {
-    if (!was_shown(path) || strcmp(path, "/dev") == 0 || path_below("/proc", path))
+    if (setns(guests, CLONE_NEWNS) != 0)
+        fail("leave", MOUNTS);
+    if (!is_wanted(path) || strcmp(path, "/dev") == 0 || path_below("/proc", path))
         return;
     struct statx seen, present;
     if (setns(own, CLONE_NEWNS) != 0)
@@ -59,32 +76,31 @@ static void adopt(const char *path, int guests, int own, int root) {
         return;
     if (tree < 0 || setns(guests, CLONE_NEWNS) != 0 || !look(tree, "", &seen) || !look(AT_FDCWD, path, &present))
         fail("find the command's mount at", path);
-    bool is_there = seen.stx_ino == present.stx_ino && seen.stx_dev_major == present.stx_dev_major &&
-                    seen.stx_dev_minor == present.stx_dev_minor;
-    if (!is_there && move_mount(tree, "", AT_FDCWD, path, MOVE_MOUNT_F_EMPTY_PATH) != 0)
+    // The mounts of a command that was joined are shared, and would pass on what is mounted on their copies.
+    if (!is_same_file(&seen, &present) &&
+        (move_mount(tree, "", AT_FDCWD, path, MOVE_MOUNT_F_EMPTY_PATH) != 0 || mount(NULL, path, NULL, MS_REC | MS_PRIVATE, NULL) != 0))
         fail("keep the command's mount at", path);
     close(tree);
 }
 
-// It has a thread of its own, since it changes its root.
-static void *adopt_all(void *root_path) {
-    int guests = open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC), own = open(MOUNTS, O_RDONLY | O_CLOEXEC);
+// It closes the command's namespace, and has a thread of its own, since it changes its root.
+static void *adopt_all(void *space) {
+    char root_path[PATH_MAX] = "";
+    int guests = open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC), own = *(int *)space;
     int self = open("/proc/thread-self", O_PATH | O_CLOEXEC);
-    if (unshare(CLONE_FS) != 0 || umount2(MOUNTS, MNT_DETACH) != 0 || setns(own, CLONE_NEWNS) != 0)
+    if (readlink(ROOT, root_path, sizeof root_path - 1) < 0 || unshare(CLONE_FS) != 0 || setns(own, CLONE_NEWNS) != 0)
         fail("enter", MOUNTS);
     // The command may have removed its container.
     if (chroot(root_path) == 0) {
         int root = open("/", O_PATH | O_CLOEXEC);
         FILE *mounts = fdopen(openat(self, "mounts", O_RDONLY | O_CLOEXEC), "r");
-        bool is_open = mounts && setns(guests, CLONE_NEWNS) == 0;
-        for (struct mntent *mount; is_open && (mount = getmntent(mounts));)
+        for (struct mntent *mount; mounts && (mount = getmntent(mounts));)
             adopt(mount->mnt_dir, guests, own, root);
-        if (!is_open || ferror(mounts))
+        if (!mounts || ferror(mounts))
             fail("read", "the command's mounts");
         fclose(mounts);
         close(root);
     }
-    // Its other mounts end here, before the disks are synced.
     setns(guests, CLONE_NEWNS);
     close(own);
     close(guests);
@@ -92,8 +108,31 @@ static void *adopt_all(void *root_path) {
     return NULL;
 }
 
+// -1 unless the command has entered a container, and its mounts are still held.
+static int open_commands_mounts(void) {
+    struct stat link;
+    int space = lstat(ROOT, &link) == 0 ? open(MOUNTS, O_RDONLY | O_CLOEXEC) : -1;
+    if (space < 0 && errno != ENOENT && errno != ENXIO)
+        fail("enter", MOUNTS);
+    return space;
+}
+
 void adopt_commands_mounts(void) {
-    char root[PATH_MAX] = "";
-    if (readlink(ROOT, root, sizeof root - 1) > 0)
-        pthread_join(start_thread(adopt_all, root), NULL);
+    int space = open_commands_mounts();
+    if (space < 0)
+        return;
+    pthread_join(start_thread(adopt_all, &space), NULL);
+    // Its other mounts end here, before the disks are synced.
+    if (umount2(MOUNTS, MNT_DETACH) != 0)
+        fail("leave", MOUNTS);
+}
+
+// The same for a visit alone, while the command runs.
+void borrow_commands_mounts(void) {
+    int space = open_commands_mounts();
+    if (space < 0)
+        return;
+    if (unshare(CLONE_NEWNS) != 0)
+        fail("enter", MOUNTS);
+    pthread_join(start_thread(adopt_all, &space), NULL);
 }

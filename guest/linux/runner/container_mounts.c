@@ -100,6 +100,18 @@ static bool shows(const struct binding *binding) {
            wanted.st_ino == present.st_ino;
 }
 
+// What the job has at a binding's path stays.
+static void keep_missing_bindings(void) {
+    size_t count = 0;
+    for (const struct binding *binding = bindings; binding < bindings + binding_count; binding++) {
+        struct statx wanted, present;
+        require(look(binding->tree, "", &wanted), binding->path);
+        if (!look(AT_FDCWD, binding->path, &present) || !(is_same_file(&wanted, &present) || present.stx_attributes & STATX_ATTR_MOUNT_ROOT))
+            bindings[count++] = *binding;
+    }
+    binding_count = count;
+}
+
 // `root` was made from `source`, or is the same. The process goes on in the guest's folder `start`.
 void enter_root(const char *root, const char *source, const char *start) {
     struct stat guests, own;
@@ -108,7 +120,10 @@ void enter_root(const char *root, const char *source, const char *start) {
     find_bindings(root, source, start);
     int lock = lock_folder(root);
     mode_t mask = umask(0);
-    require(mount(root, root, NULL, MS_BIND | MS_REC, NULL) == 0 && chroot(root) == 0, source);
+    bool has_joined = join_jobs_mounts(root);
+    require((has_joined || mount(root, root, NULL, MS_BIND | MS_REC, NULL) == 0) && chroot(root) == 0, source);
+    if (has_joined)
+        keep_missing_bindings();
     for (const struct binding *binding = bindings; binding < bindings + binding_count; binding++)
         if (!is_covered(binding))
             attach(binding);

@@ -103,6 +103,7 @@ static void run_job(void) {
     struct request request = receive_request();
     bool has_data_disks = find_data_disks();
     make_results_folder();
+    begin_marking_covered();
     if (request.wants_results)
         begin_noting_changes();
 
@@ -114,6 +115,7 @@ static void run_job(void) {
     int status = finish_command(&request, request.wants_results || has_data_disks);
 
     adopt_commands_mounts();
+    mark_covered();
     hand_over(request.wants_results, status);
     finish_output();
     send_record((struct header){.kind = EXIT, .mode = status, .number = end_counting_input()}, "", "");

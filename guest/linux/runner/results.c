@@ -8,12 +8,14 @@
 #include <fcntl.h>
 #include <fnmatch.h>
 #include <linux/magic.h>
+#include <linux/openat2.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/param.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <time.h>
 #include <unistd.h>
@@ -184,10 +186,13 @@ static void send_entry(const struct folder *parent, const char *path, const char
     }
 }
 
-// Every container has the guest's /job, so only a link can give a path there a second meaning.
+// A path that is named is the guest's, so only a link can give it a second meaning.
 static bool is_in_doubt(const char *path) {
     char *whole = join(*path == '/' ? "" : "/job", path);
-    bool has_two = path_below("/job", whole) && has_second_meaning(whole);
+    struct open_how how = {.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_NO_SYMLINKS};
+    int plain = syscall(SYS_openat2, AT_FDCWD, whole, &how, sizeof how);
+    bool has_two = plain < 0 && has_second_meaning(whole);
+    close(plain);
     free(whole);
     return has_two;
 }
@@ -195,6 +200,8 @@ static bool is_in_doubt(const char *path) {
 // Sends a file, or the contents of a folder.
 void send_tree(const char *path) {
     struct stat top;
+    if (getpid() != 1)
+        borrow_commands_mounts();
     char *end = realpath(path, NULL);
     if (!end || stat(end, &top) != 0)
         fail("read", path);

@@ -111,6 +111,10 @@ bool wait_for_leftovers(unsigned grace_s, bool keeps_files, char names[static NA
 void grow_root(uint64_t bytes);
 void mount_share(uint64_t number, const char *path);
 
+// covered.c
+void begin_marking_covered(void);
+void mark_covered(void);
+
 // command.c
 pthread_t start_thread(void *(*run)(void *), void *argument);
 uint64_t now_ms(void);
@@ -139,6 +143,7 @@ int add_prologue(const char *path);
 // container_command.c
 void note_command(void);
 void adopt_commands_mounts(void);
+void borrow_commands_mounts(void);
 
 // container.c
 _Noreturn void run_in_container(char **arguments);

@@ -206,7 +206,7 @@ pub enum Error {
     #[error("the guest has ended, and its disk was not kept")]
     NoRemains,
     #[error(
-        "{0} of the guest's files are not whole on its disk, since they were shared or not synced; the rest are saved"
+        "{0} of the guest's files are not whole on its disk, since they were shared, mounted or not synced; the rest are saved"
     )]
     PartlySalvaged(usize),
     #[error(

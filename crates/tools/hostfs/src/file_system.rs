@@ -94,8 +94,20 @@ impl Request<'_> {
         let Some(metadata) = self.files.tree.find(path)? else { return Ok(None) };
         let version = self.files.version(path, &metadata)?;
         let inode = self.files.nodes.add(path, self.files.node_for_lookup(path, version)?)?;
-        let (attr, attr_timeout) = attributes(inode, path, version);
+        let (attr, attr_timeout) = self.attributes(inode, path, version);
         Ok(Some(Entry { inode, attr, attr_timeout, entry_timeout: VALIDITY, ..Entry::default() }))
+    }
+
+    /// Everything is root's, as the job is. The host checks the client's own rights when a file is opened. A share by itself
+    /// may have another size at each opening, so the guest asks for that every time. It keeps its node, so its time of change
+    /// tells its generations apart.
+    fn attributes(&self, node: u64, path: &Path, version: Version) -> (stat64, Duration) {
+        let Version { bytes: size, modified: (seconds, nanos), mode, .. } = version;
+        let (seconds, mtimensec, blocks) = (seconds as u64, nanos as u32, size.div_ceil(SECTOR_BYTES));
+        let times = Attr { atime: seconds, mtime: seconds, ctime: seconds, mtimensec, ..Attr::default() };
+        let ctimensec = (self.files.ledger.lock().generation(node) % (1 << GENERATION_BITS)) as u32;
+        let attr = Attr { ino: node, ctimensec, size, blocks, mode, nlink: 1, blksize: BLOCK_BYTES, ..times };
+        (attr.into(), if is_single(path, version) { Duration::ZERO } else { VALIDITY })
     }
 
     /// A rollback may bring back a handle that was closed, after its node has moved on.
@@ -233,7 +245,7 @@ impl FileSystem for Request<'_> {
         if version.is_file() {
             self.note_inspection(thread, &path).map_err(|trouble| self.fault(node, trouble))?;
         }
-        Ok(attributes(node, &path, version))
+        Ok(self.attributes(node, &path, version))
     }
 
     fn readlink(&self, thread: &Context, node: u64) -> io::Result<Vec<u8>> {
@@ -349,16 +361,6 @@ impl FileSystem for Request<'_> {
         }
         Ok(())
     }
-}
-
-/// Everything is root's, as the job is. The host checks the client's own rights when a file is opened. A share by itself
-/// may have another size at each opening, so the guest asks for that every time.
-fn attributes(node: u64, path: &Path, version: Version) -> (stat64, Duration) {
-    let Version { bytes: size, modified: (seconds, nanos), mode, .. } = version;
-    let (seconds, mtimensec, blocks) = (seconds as u64, nanos as u32, size.div_ceil(SECTOR_BYTES));
-    let times = Attr { atime: seconds, mtime: seconds, ctime: seconds, mtimensec, ..Attr::default() };
-    let attr = Attr { ino: node, size, blocks, mode, nlink: 1, blksize: BLOCK_BYTES, ..times };
-    (attr.into(), if is_single(path, version) { Duration::ZERO } else { VALIDITY })
 }
 
 fn plain_folder(node: u64) -> stat64 {

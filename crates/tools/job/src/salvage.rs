@@ -4,7 +4,7 @@
 //! The disk was never unmounted and its guest may be hostile: what can be read is saved, the rest is reported, and
 //! the work is held to what the disk has room for.
 //!
-//! Nothing here stands in for a file that the disk lacks. A share's mount point is reported and not copied. So is a file that is
+//! Nothing here stands in for a file that the disk lacks. A mount point is reported and not copied. So is a file that is
 //! only a short or holed copy of the one that it would replace, as an input is that was never synced.
 
 use std::collections::HashSet;
@@ -17,7 +17,6 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use crate::file_time::FileTime;
-use crate::place::JOB_PATH;
 use crate::record::{Kind, MAX_DATA_BYTES, MAX_NAME_BYTES, Record};
 use crate::{Ext4, Inode, InodeKind, JobError, Results, links, printable};
 
@@ -63,7 +62,8 @@ pub fn salvage(
         return Err(unreadable(io::Error::other(SHARED)));
     }
     let inode = disk.find(path).map_err(unreadable)?;
-    if origin.starts_with(JOB_PATH) && may_mean_a_containers_file(disk, origin) {
+    let named = origin.iter().nth(1).map(OsStr::as_bytes);
+    if may_mean_a_containers_file(disk, origin, named) {
         return Err(unreadable(io::Error::other(IN_DOUBT)));
     }
     let (folders, unread) = Default::default();
@@ -89,9 +89,10 @@ pub fn salvage(
     Ok(salvage.unread)
 }
 
-/// Only these two folders are sure to have been the same in every container.
-fn may_mean_a_containers_file(disk: &Ext4, path: &Path) -> bool {
-    disk.find(ENTERED).is_ok() && disk.find_within(path.as_os_str().as_bytes(), &[b"job", b"tmp"]).is_err()
+/// Only these two folders are sure to have been the same in every container. One that the user has `named` is the guest's.
+fn may_mean_a_containers_file(disk: &Ext4, path: &Path, named: Option<&[u8]>) -> bool {
+    let tops = [b"job", b"tmp", named.unwrap_or_default()];
+    disk.find(ENTERED).is_ok() && disk.find_within(path.as_os_str().as_bytes(), &tops).is_err()
 }
 
 fn is_mount_point(inode: &Inode) -> bool {
@@ -123,6 +124,7 @@ impl Salvage<'_> {
 
     /// Pipes, sockets and devices mean nothing on the host, and are left out.
     fn copy(&mut self, inode: &Inode, name: &[u8], depth: usize) -> Result<(), JobError> {
+        inode.check_uncovered().map_err(|reason| self.unreadable(name, reason))?;
         let record = |kind| Record { name, mode: inode.mode, ..Record::new(kind) };
         match inode.kind() {
             _ if is_mount_point(inode) => return Err(self.unreadable(name, io::Error::other(SHARED))),
@@ -152,7 +154,7 @@ impl Salvage<'_> {
         let end = find(&path).filter(|end| matches!(end.kind(), InodeKind::File | InodeKind::Folder));
         let stays =
             !self.is_in_copy && links::confine(OsStr::from_bytes(data).as_ref(), depth, top).is_some();
-        match end.filter(|_| stays || !may_mean_a_containers_file(self.disk, &path)) {
+        match end.filter(|_| stays || !may_mean_a_containers_file(self.disk, &path, None)) {
             Some(_) if stays => {
                 let FileTime { seconds, nanos } = link.modified;
                 let (number, mode) = (seconds as u64, nanos as u32);

@@ -48,6 +48,7 @@ impl Ext4 {
                 return Err(io::ErrorKind::NotFound.into());
             }
             let next = self.look_up(&place, name)?;
+            next.check_uncovered()?;
             place = if next.kind() == InodeKind::Link {
                 *links_left = links_left.checked_sub(1).ok_or(damaged("its links have no end"))?;
                 self.follow(place, &self.link_target(&next)?, links_left, tops)?

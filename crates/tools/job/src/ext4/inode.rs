@@ -26,6 +26,9 @@ const INODE_TABLE_LOW: usize = 0x08;
 const INODE_TABLE_HIGH: usize = 0x28;
 
 const HAS_INDEX: u64 = 0x1000;
+/// What the runner sets on a file and on a folder that lie under a mount, in `guest/linux/runner/covered.c`.
+const COVERED_FILE: u64 = 0x8000;
+const COVERED_FOLDER: u64 = 0x2_0000;
 const HAS_EXTENTS: u64 = 0x8_0000;
 const MAP_BYTES: usize = 60;
 const MOST_FILE_BLOCKS: u64 = 1 << 32;
@@ -80,6 +83,15 @@ impl Inode {
             0o040_000 => InodeKind::Folder,
             0o120_000 => InodeKind::Link,
             _ => InodeKind::Other,
+        }
+    }
+
+    /// The guest did not see what lies under a mount, but another file system's file in its place.
+    pub(crate) fn check_uncovered(&self) -> io::Result<()> {
+        let mark = if self.kind() == InodeKind::Folder { COVERED_FOLDER } else { COVERED_FILE };
+        match self.flags & mark {
+            0 => Ok(()),
+            _ => Err(io::Error::other("the job had mounted something there, which is not on this disk")),
         }
     }
 
