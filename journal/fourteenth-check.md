@@ -46,7 +46,6 @@ Each was seen once or twice, and has no script.
 - Heavy loss of packets at the devices' node drops nobody, and `exec` took 15 s.
 - Spilled frames never return to free RAM.
 - A hangup loses the unread bytes in a pipe on stdout, and `attach` then exits with 0.
-- `cp` of a folder stops at a file that is being rewritten, and leaves out the finished files after it, with 125.
 - `exec --tty` fails on a long piped line, even if the command never reads it.
 - With short discards carried out, removing 500 files from a disk with no journal took 2.7 s, for 0.08.
 - A plain `scancel` once suspended the guest, where the manual says that it kills the nodes.

@@ -13,7 +13,5 @@ These were weighed by reading. No fix was built for any of them.
 | A terminal can show output again after a kill. | A write and its record cannot be one step, and a terminal cannot be read back. The other choice is to lose output. |
 | A loss leaves the guest's date up to two seconds behind. | The real-time clock would have to leap at each failover, and the runner reads it in whole seconds, so it cannot see so small a leap. |
 | An x86-64 `posix_spawn` of a missing program succeeds, and the child exits with 127. | QEMU makes a `vfork` a `fork`. POSIX allows that outcome. |
-| A first x86-64 program that is not run as root exits with 126. | Only root can unpack the emulator. Process 1 would have to do it on request. |
-| A result that links to a share which holds `--out` copies itself again and again. On bindfs, `--out` lost its times. | Each was seen once, and neither has been reproduced yet. |
 
 Three more have accounts of their own: [a stdin that fails](bugs/unread-stdin-stops-client.md), [a quiet kernel](bugs/quiet-kernel-drops-vcpus.md) and [a moved folder](bugs/moved-folder-stops-client.md).

@@ -8,6 +8,8 @@
 
 **Fix.** The wrapper is back.
 
-**Cost.** Any `chroot` is reported as emulation, as before.
+The wrapper has gone again, since [the runner now unpacks it for any user](first-x86-program-needs-root.md).
+
+**Cost.** None.
 
 **Test.** `tests/defects/programs/chroot-as-a-user-lacks-the-emulator`.

@@ -10,6 +10,8 @@
 #include <string.h>
 #include <sys/file.h>
 #include <sys/mount.h>
+#include <sys/socket.h>
+#include <sys/un.h>
 #include <unistd.h>
 
 #include "runner.h"
@@ -17,10 +19,14 @@
 #define FORMATS "/proc/sys/fs/binfmt_misc"
 // F opens it at once, so that it serves in any root.
 #define HANDLER "/usr/lib/spanvm/foreign:PF"
+#define UNPACKER "/usr/lib/spanvm/emulate-x86-64"
 // What lies between the magic number of an ELF file and the byte that names its CPU.
 #define ANYTHING "\\x00\\x00\\x00\\x00\\x00\\x00\\x00\\x00\\x00\\x00\\x00\\x00\\x00\\x00"
 
-enum { RISCV = 243, CANNOT_RUN = 126 };
+enum { RISCV = 243, CANNOT_RUN = 126, RETRY_US = 100000 };
+
+// It is abstract, and so is found from any root.
+static const struct sockaddr_un unpacking = {AF_UNIX, "\0spanvm-emulator"};
 
 // A format cannot say "any CPU but this", so there is one for each bit in which a CPU's number can differ.
 // A kernel without binfmt_misc just goes without.
@@ -53,17 +59,51 @@ static const char *name_target(const Elf64_Ehdr *header) {
     }
 }
 
+// Only root can unpack the emulator, so the runner does that for other users. A caller gets any complaint, and a zero if it has succeeded.
+static void *unpack_on_request(void *listener) {
+    for (;;) {
+        int caller = accept4((intptr_t)listener, NULL, NULL, SOCK_CLOEXEC);
+        if (caller < 0) {
+            usleep(RETRY_US);
+        } else if (fork() == 0) {
+            if (dup2(caller, STDOUT_FILENO) >= 0 && dup2(caller, STDERR_FILENO) >= 0)
+                execle("/usr/bin/busybox", "sh", "-c", UNPACKER " && printf '\\0'", NULL, (char *[]){NULL});
+            _exit(1);
+        }
+        close(caller);
+    }
+    return NULL;
+}
+
+// A kernel without such sockets just goes without.
+void offer_emulator(void) {
+    int listener = socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0);
+    if (bind(listener, &unpacking, sizeof unpacking) == 0 && listen(listener, SOMAXCONN) == 0)
+        start_thread(unpack_on_request, (void *)(intptr_t)listener);
+}
+
+static bool unpack_emulator(void) {
+    if (geteuid() == 0)
+        return await_tool(&(struct tool){.arguments = (char *[]){UNPACKER, NULL}, .needs_guests_root = true, .output = -1});
+    int runner = socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0);
+    if (connect(runner, &unpacking, sizeof unpacking) != 0)
+        err(CANNOT_RUN, "cannot have the emulator unpacked");
+    char letter = 1;
+    while (read(runner, &letter, 1) > 0 && letter)
+        fputc(letter, stderr);
+    return letter == 0;
+}
+
 // Once the emulator is there, the kernel hands it every x86-64 program, this one included.
 _Noreturn void run_foreign(const char *path, char **arguments) {
     Elf64_Ehdr header = {0};
     int program = open(path, O_RDONLY | O_CLOEXEC);
     if (program < 0 || read(program, &header, sizeof header) < 0)
         err(CANNOT_RUN, "%s", path);
-    struct tool unpack = {.arguments = (char *[]){"/usr/lib/spanvm/emulate-x86-64", NULL}, .needs_guests_root = true, .output = -1};
     if (header.e_ident[EI_CLASS] != ELFCLASS64 || header.e_machine != EM_X86_64)
         fprintf(stderr, "%s: this program is built for %s, and the guest runs Linux programs for riscv64 and x86-64\n", path,
                 name_target(&header));
-    else if (await_tool(&unpack) && execv(path, arguments) != 0)
+    else if (unpack_emulator() && execv(path, arguments) != 0)
         warn("%s", path);
     _exit(CANNOT_RUN);
 }

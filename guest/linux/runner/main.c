@@ -23,6 +23,7 @@ static struct request receive_request(void) {
             request.wants_results = record.header.number & WANTS_RESULTS;
             request.kills_leftovers = record.header.number & KILLS_LEFTOVERS;
             request.grace_s = record.header.mode;
+            note_landings(&record);
             complete = true;
         } else if (record.header.kind == ARGUMENT) {
             add_argument(&request, &record);
@@ -97,6 +98,7 @@ static void run_job(void) {
     open_ports();
     send_record((struct header){.kind = READY, .mode = VERSION}, "", "");
     hand_over_foreign_programs();  // The host's answer takes longer than this.
+    offer_emulator();
     start_thread(follow_real_time_clock, NULL);
     if (chdir("/job") != 0)
         fail("enter", "/job");
@@ -133,6 +135,7 @@ static void set_up_for_shell(void) {
 }
 
 static void serve_beside_shell(void) {
+    offer_emulator();
     start_thread(follow_real_time_clock, NULL);
     listen_for_visits(NULL);
 }

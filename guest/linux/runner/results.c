@@ -3,6 +3,7 @@
 // A link stays a link if it leads to something else that is sent. Any other gives way to a copy of what it leads to, since
 // the guest's files are not on the host. One that can do neither is reported, and so is one that a container would follow elsewhere.
 
+#include <argz.h>
 #include <dirent.h>
 #include <errno.h>
 #include <fcntl.h>
@@ -35,6 +36,12 @@ struct folder {
 
 static bool has_sent_work;  // whether a file that the job wrote has been sent, and was not empty
 static struct timespec staged_at;
+// Where shares show the host's folder that takes the files, as an argz vector.
+static char *landings;
+static size_t landings_bytes;
+// The first file that a visit has left out since the job keeps rewriting it, and how many there are.
+static char *restless;
+static size_t restless_count;
 
 static uint64_t mix(uint64_t digest, uint64_t word) {
     digest = (digest ^ word) * 0x9e3779b97f4a7c15;
@@ -91,8 +98,10 @@ static void send_file(const char *path, const char *name, const struct stat *sta
             return;
         }
     }
-    errno = EBUSY;
-    fail("copy a file that the job keeps rewriting,", path);
+    fclose(file);
+    send_record((struct header){.kind = REGULAR_FILE}, name, "");  // This empties the host's draft.
+    if (restless_count++ == 0 && !(restless = strdup(path)))
+        fail("hold", path);
 }
 
 // The caller frees it.
@@ -102,6 +111,25 @@ static char *join(const char *folder, const char *name) {
     if (asprintf(&path, "%s%s%s", folder, needs_slash ? "/" : "", name) < 0)
         fail("hold", name);
     return path;
+}
+
+// Takes the record's data.
+void note_landings(struct record *record) {
+    landings = record->data;
+    landings_bytes = record->header.data_bytes;
+    record->data = NULL;
+}
+
+// Whether a copy of a folder under this name would show up in that folder, and so never end.
+static bool holds_its_copy(const char *folder, const char *name) {
+    bool holds = false;
+    for (char *landing = NULL; (landing = argz_next(landings, landings_bytes, landing));) {
+        char *copy = join(landing, name);
+        const char *rest = path_below(folder, copy);
+        holds |= rest && *rest;
+        free(copy);
+    }
+    return holds;
 }
 
 static void send_left_out(const char *name, const char *target) {
@@ -134,7 +162,7 @@ static void send_link(const struct folder *parent, const char *path, const char 
     char *end = realpath(path, NULL);
     bool has_end = end && stat(end, &file) == 0 && (S_ISREG(file.st_mode) || S_ISDIR(file.st_mode)) && !has_second_meaning(path);
     // A copy of a folder that holds the link would never end.
-    bool is_endless = false;
+    bool is_endless = has_end && holds_its_copy(end, name);
     const struct folder *top = parent;
     for (const struct folder *folder = parent; has_end && folder; folder = folder->parent) {
         is_endless |= path_below(end, folder->path) != NULL;
@@ -209,6 +237,10 @@ void send_tree(const char *path) {
         errno = ENOTUNIQ;
         fail("tell whether the guest's file or a container's is meant by", path);
     }
+    if (holds_its_copy(end, "")) {
+        errno = EINVAL;
+        fail("copy a folder into itself, by way of a share:", path);
+    }
     if (S_ISDIR(top.st_mode)) {
         send_children(&(struct folder){.path = end, .name = ""});
     } else if (S_ISREG(top.st_mode)) {
@@ -219,6 +251,12 @@ void send_tree(const char *path) {
     }
     send_record((struct header){.kind = CLOSE}, "", "");
     free(end);
+    if (restless) {
+        char action[96];
+        sprintf(action, "copy %zu files that the job keeps rewriting, such as", restless_count);
+        errno = EBUSY;
+        fail(restless_count > 1 ? action : "copy a file that the job keeps rewriting,", restless);
+    }
 }
 
 // One of the inputs may have that name already.

@@ -86,6 +86,7 @@ void begin_input(const char *path);
 void receive_entry(struct record record);
 
 // results.c
+void note_landings(struct record *record);
 void send_tree(const char *path);
 void make_results_folder(void);
 bool send_results(void);
@@ -134,6 +135,7 @@ void finish_output(void);
 
 // foreign.c
 void hand_over_foreign_programs(void);
+void offer_emulator(void);
 _Noreturn void run_foreign(const char *path, char **arguments);
 int lock_standard_input(void);
 

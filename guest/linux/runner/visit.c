@@ -210,6 +210,7 @@ static int serve(enum stage stage) {
         case START:
             return run_command(request.arguments, header);
         case FETCH:
+            note_landings(&record);
             send_tree(record.name);
             return 0;
         case SIGNAL: {

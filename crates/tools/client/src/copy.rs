@@ -4,7 +4,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use spanvm_job::record::{Kind, Record};
-use spanvm_job::{Destination, Results};
+use spanvm_job::{Destination, Place, Results};
 
 use crate::machine::ROOT_SERIAL;
 use crate::protected::Protected;
@@ -27,7 +27,7 @@ pub fn copy(
     let state = match subject {
         Subject::State(state) => state,
         Subject::Cluster { keys, .. } => {
-            return copy_live(subject, &origin, &open(protected.with_keys(keys))?);
+            return copy_live(subject, &origin, &[], &open(protected.with_keys(keys))?);
         }
     };
     let run = state.run()?;
@@ -42,7 +42,7 @@ pub fn copy(
             replicas::export(state, &run, ROOT_SERIAL, disk, leniency)
         });
     }
-    copy_live(subject, &origin, &results).map_err(|error| match error {
+    copy_live(subject, &origin, &run.shares, &results).map_err(|error| match error {
         Error::Ended => error.with_advice(format!(
             "after `spanvm stop --state {}`, this reads its disk",
             state.path().display()
@@ -51,13 +51,14 @@ pub fn copy(
     })
 }
 
-fn copy_live(subject: &Subject, origin: &Path, results: &Results) -> Result<(), Error> {
+fn copy_live(subject: &Subject, origin: &Path, shares: &[Place], results: &Results) -> Result<(), Error> {
     let mut target = Target::find(subject)?;
     if !target.has_image()? {
         return Err(Error::NoImage);
     }
     let mut visit = Visit::open_after_inputs(&target)?;
-    visit.send(&Record { name: origin.as_os_str().as_bytes(), ..Record::new(Kind::Fetch) }.encode());
+    let (name, data) = (origin.as_os_str().as_bytes(), &Place::list_showings(shares, results.path()));
+    visit.send(&Record { name, data, ..Record::new(Kind::Fetch) }.encode());
     loop {
         match visit.receive()? {
             Record { kind: Kind::Exit, .. } => return Ok(results.check_all_delivered()?),

@@ -6,7 +6,7 @@
 //! A node that has gone stale is no fault at first, since Linux then walks the whole path once more. It is one if the same
 //! thread comes back to it, as from its working folder.
 
-use std::ffi::{CStr, OsStr};
+use std::ffi::{CStr, OsStr, OsString};
 use std::io;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::Path;
@@ -147,18 +147,21 @@ impl Request<'_> {
         Ok(ledger.generation(node))
     }
 
-    /// Its inode, which becomes its handle.
+    /// Its handle: its inode, with a digest of its names over the upper half.
     fn open_folder(&self, node: u64) -> io::Result<u64> {
         let (path, inode) = self.files.find_folder(node)?;
-        if node != TOP {
-            self.files.tree.check_listable(&path)?;
-            let version = Version::of(&path, &self.files.tree.open(&path)?.metadata()?);
-            let mut ledger = self.files.ledger.lock();
-            if ledger.given(node).is_none() && version.number == node {
-                ledger.record(ledger::Entry::StandsFor { node, version })?;
-            }
+        if node == TOP {
+            return Ok(inode);
         }
-        Ok(inode)
+        self.files.tree.check_listable(&path)?;
+        let names = self.files.tree.names(&path);
+        let version = Version::of(&path, &self.files.tree.open(&path)?.metadata()?);
+        let mut ledger = self.files.ledger.lock();
+        if ledger.given(node).is_none() && version.number == node {
+            ledger.record(ledger::Entry::StandsFor { node, version })?;
+        }
+        // Any failure to list it shows when it is read.
+        Ok(names.map_or(0, |names| u64::from(digest_names(names.iter()))) << 32 | inode & u64::from(u32::MAX))
     }
 }
 
@@ -323,7 +326,7 @@ impl FileSystem for Request<'_> {
         Ok((Some(opened.map_err(|reason| self.judge(thread, node, reason))?), OpenOptions::empty()))
     }
 
-    /// A listing does not go on in another folder that has taken the name of this one.
+    /// A listing goes on in another folder only if that has the names that this one was opened with. A copy may be unfinished.
     fn readdirplus(
         &self,
         _: &Context,
@@ -335,10 +338,15 @@ impl FileSystem for Request<'_> {
     ) -> io::Result<()> {
         let list = || {
             let (folder, inode) = self.files.find_folder(node)?;
-            if handle != 0 && handle != inode {
-                return Err(error(libc::ESTALE));
+            let listing = self.files.list(&folder, (node, inode), after == 0)?;
+            let is_a_copy = || {
+                (handle >> 32) as u32
+                    == digest_names(listing.iter().map(|it| &it.1).filter(|it| *it != "." && *it != ".."))
+            };
+            if handle == 0 || handle as u32 == inode as u32 || is_a_copy() {
+                return Ok((folder, listing));
             }
-            self.files.list(&folder, (node, inode), after == 0).map(|listing| (folder, listing))
+            Err(error(libc::ESTALE))
         };
         let (folder, listing) = list().map_err(|reason| self.fault(node, reason))?;
         let is_mount = self.files.tree.mounts_in(&folder);
@@ -361,6 +369,11 @@ impl FileSystem for Request<'_> {
         }
         Ok(())
     }
+}
+
+/// It is the same in any order, and not zero for an empty folder.
+fn digest_names<'a>(names: impl Iterator<Item = &'a OsString>) -> u32 {
+    names.fold(1, |sum, name| sum.wrapping_add(digest(name.as_ref()) as u32))
 }
 
 fn plain_folder(node: u64) -> stat64 {

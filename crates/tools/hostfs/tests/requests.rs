@@ -300,9 +300,9 @@ fn absent_name_is_an_answer_and_absent_folder_is_a_fault_for_a_thread_that_comes
 }
 
 #[test]
-fn listing_does_not_go_on_without_its_folder_or_in_another() {
+fn listing_does_not_go_on_without_its_folder_or_in_another_with_other_names() {
     let root = host();
-    fs::create_dir(root.path().join("shared/lane")).unwrap();
+    fs::create_dir_all(root.path().join("shared/lane/unseen")).unwrap();
     let guest = Guest::mount(&root);
     let lane = guest.walk("0/lane").unwrap();
     let handle = guest.open(Opcode::Opendir, lane).unwrap();
@@ -310,6 +310,8 @@ fn listing_does_not_go_on_without_its_folder_or_in_another() {
     assert!(guest.read_open(Opcode::Readdirplus, lane, handle, 2).is_err() && guest.faults() == 1);
     fs::create_dir(root.path().join("shared/lane")).unwrap();
     assert!(guest.read_open(Opcode::Readdirplus, lane, handle, 2).is_err() && guest.faults() == 2);
+    fs::create_dir(root.path().join("shared/lane/unseen")).unwrap();
+    assert!(!Guest::new(&root).read_open(Opcode::Readdirplus, lane, handle, 2).unwrap().is_empty());
 }
 
 #[test]

@@ -73,6 +73,14 @@ impl Place {
         words.iter().map(|word| Self::parse(flag, word)).collect()
     }
 
+    /// Each path at which these places show the host's resolved `path`, with a zero after it.
+    pub fn list_showings(places: &[Self], path: &Path) -> Vec<u8> {
+        let shown = places
+            .iter()
+            .filter_map(|it| Some(it.guest_path.iter().chain(path.strip_prefix(&it.source).ok()?)));
+        shown.flat_map(|steps| [PathBuf::from_iter(steps).as_os_str().as_bytes(), &[0]].concat()).collect()
+    }
+
     /// Refuses places of which one would hide another, or be made twice.
     pub(crate) fn check_apart(places: &[Self]) -> Result<(), JobError> {
         let mut sorted = Vec::from_iter(places);

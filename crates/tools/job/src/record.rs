@@ -48,6 +48,7 @@ pub enum Kind {
     /// Both: make `name` a symbolic link to `data`. Out: it was modified `mode` nanoseconds after the second `number`, unless that is 0.
     Link,
     /// In: run the command with `mode` seconds of grace, and the options in `number`, such as [`WANTS_RESULTS`].
+    /// `data` has the paths at which shares show the folder for the results, each ended by a zero.
     /// Out: the command has started.
     Start,
     /// Both: the stream on port `mode` ends at offset `number`.
@@ -72,7 +73,7 @@ pub enum Kind {
     Variable,
     /// In, on a visit: the terminal's size is now `number`, with the rows above 16 bits of columns.
     Resize,
-    /// In, on a visit: send the file or folder `name`.
+    /// In, on a visit: send the file or folder `name`. `data` is as in [`Kind::Start`].
     Fetch,
     /// In, on a visit: give the job SIGTERM, or power off a guest that has none.
     /// The `mode` of the [`Kind::Exit`] that follows is a [`JobStage`].

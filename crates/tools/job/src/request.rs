@@ -17,7 +17,7 @@ use crate::file_version::FileVersion;
 use crate::inputs::{Entry, Inputs};
 use crate::place::JOB_PATH;
 use crate::record::{KILLS_LEFTOVERS, Kind, Record, WANTS_RESULTS};
-use crate::{Destination, JobError, Place, RESULTS_PATH, Remark, Staged, Unreadable};
+use crate::{Destination, JobError, Place, RESULTS_PATH, Remark, Staged, Unreadable, resolve};
 
 /// Linux's `MAX_ARG_STRLEN`, which counts the final zero.
 const MAX_ARGUMENT_BYTES: usize = 128 << 10;
@@ -153,7 +153,10 @@ impl Script {
             let name = share.guest_path.as_os_str().as_bytes();
             script.add_record(Record { number, name, ..Record::new(Kind::Mount) });
         }
+        let out =
+            request.out.as_deref().map(|out| resolve(out).map_err(JobError::output(out))).transpose()?;
         script.add_record(Record {
+            data: &out.map(|out| Place::list_showings(&shares, &out)).unwrap_or_default(),
             mode: request.grace_s,
             number: u64::from(request.out.is_some()) * WANTS_RESULTS
                 + u64::from(request.kills_leftovers) * KILLS_LEFTOVERS,
