@@ -1,6 +1,6 @@
 # `--out` on bindfs loses its times
 
-**Found by** a separate review of results, pipes and signals.
+**Found by** a separate review of the clients and connectors.
 
 **How it showed.** Every result had the time at which it was fetched.
 

@@ -1,6 +1,6 @@
 # A result that holds its own copy
 
-**Found by** a separate review of results, pipes and signals.
+**Found by** a separate review of the clients and connectors.
 
 **How it showed.** `--out` lay in a share, and a result linked to that share. Its copy showed up in what was being copied, until the client stopped with 125.
 
