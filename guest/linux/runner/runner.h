@@ -86,6 +86,7 @@ void begin_input(const char *path);
 void receive_entry(struct record record);
 
 // results.c
+void note_landings(struct record *record);
 void send_tree(const char *path);
 void make_results_folder(void);
 bool send_results(void);
@@ -111,6 +112,10 @@ bool wait_for_leftovers(unsigned grace_s, bool keeps_files, char names[static NA
 void grow_root(uint64_t bytes);
 void mount_share(uint64_t number, const char *path);
 
+// covered.c
+void begin_marking_covered(void);
+void mark_covered(void);
+
 // command.c
 pthread_t start_thread(void *(*run)(void *), void *argument);
 uint64_t now_ms(void);
@@ -130,6 +135,7 @@ void finish_output(void);
 
 // foreign.c
 void hand_over_foreign_programs(void);
+void offer_emulator(void);
 _Noreturn void run_foreign(const char *path, char **arguments);
 int lock_standard_input(void);
 
@@ -139,6 +145,7 @@ int add_prologue(const char *path);
 // container_command.c
 void note_command(void);
 void adopt_commands_mounts(void);
+void borrow_commands_mounts(void);
 
 // container.c
 _Noreturn void run_in_container(char **arguments);

@@ -6,7 +6,7 @@
 //! A node that has gone stale is no fault at first, since Linux then walks the whole path once more. It is one if the same
 //! thread comes back to it, as from its working folder.
 
-use std::ffi::{CStr, OsStr};
+use std::ffi::{CStr, OsStr, OsString};
 use std::io;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::Path;
@@ -94,8 +94,20 @@ impl Request<'_> {
         let Some(metadata) = self.files.tree.find(path)? else { return Ok(None) };
         let version = self.files.version(path, &metadata)?;
         let inode = self.files.nodes.add(path, self.files.node_for_lookup(path, version)?)?;
-        let (attr, attr_timeout) = attributes(inode, path, version);
+        let (attr, attr_timeout) = self.attributes(inode, path, version);
         Ok(Some(Entry { inode, attr, attr_timeout, entry_timeout: VALIDITY, ..Entry::default() }))
+    }
+
+    /// Everything is root's, as the job is. The host checks the client's own rights when a file is opened. A share by itself
+    /// may have another size at each opening, so the guest asks for that every time. It keeps its node, so its time of change
+    /// tells its generations apart.
+    fn attributes(&self, node: u64, path: &Path, version: Version) -> (stat64, Duration) {
+        let Version { bytes: size, modified: (seconds, nanos), mode, .. } = version;
+        let (seconds, mtimensec, blocks) = (seconds as u64, nanos as u32, size.div_ceil(SECTOR_BYTES));
+        let times = Attr { atime: seconds, mtime: seconds, ctime: seconds, mtimensec, ..Attr::default() };
+        let ctimensec = (self.files.ledger.lock().generation(node) % (1 << GENERATION_BITS)) as u32;
+        let attr = Attr { ino: node, ctimensec, size, blocks, mode, nlink: 1, blksize: BLOCK_BYTES, ..times };
+        (attr.into(), if is_single(path, version) { Duration::ZERO } else { VALIDITY })
     }
 
     /// A rollback may bring back a handle that was closed, after its node has moved on.
@@ -135,18 +147,21 @@ impl Request<'_> {
         Ok(ledger.generation(node))
     }
 
-    /// Its inode, which becomes its handle.
+    /// Its handle: its inode, with a digest of its names over the upper half.
     fn open_folder(&self, node: u64) -> io::Result<u64> {
         let (path, inode) = self.files.find_folder(node)?;
-        if node != TOP {
-            self.files.tree.check_listable(&path)?;
-            let version = Version::of(&path, &self.files.tree.open(&path)?.metadata()?);
-            let mut ledger = self.files.ledger.lock();
-            if ledger.given(node).is_none() && version.number == node {
-                ledger.record(ledger::Entry::StandsFor { node, version })?;
-            }
+        if node == TOP {
+            return Ok(inode);
         }
-        Ok(inode)
+        self.files.tree.check_listable(&path)?;
+        let names = self.files.tree.names(&path);
+        let version = Version::of(&path, &self.files.tree.open(&path)?.metadata()?);
+        let mut ledger = self.files.ledger.lock();
+        if ledger.given(node).is_none() && version.number == node {
+            ledger.record(ledger::Entry::StandsFor { node, version })?;
+        }
+        // Any failure to list it shows when it is read.
+        Ok(names.map_or(0, |names| u64::from(digest_names(names.iter()))) << 32 | inode & u64::from(u32::MAX))
     }
 }
 
@@ -233,7 +248,7 @@ impl FileSystem for Request<'_> {
         if version.is_file() {
             self.note_inspection(thread, &path).map_err(|trouble| self.fault(node, trouble))?;
         }
-        Ok(attributes(node, &path, version))
+        Ok(self.attributes(node, &path, version))
     }
 
     fn readlink(&self, thread: &Context, node: u64) -> io::Result<Vec<u8>> {
@@ -311,7 +326,7 @@ impl FileSystem for Request<'_> {
         Ok((Some(opened.map_err(|reason| self.judge(thread, node, reason))?), OpenOptions::empty()))
     }
 
-    /// A listing does not go on in another folder that has taken the name of this one.
+    /// A listing goes on in another folder only if that has the names that this one was opened with. A copy may be unfinished.
     fn readdirplus(
         &self,
         _: &Context,
@@ -323,10 +338,15 @@ impl FileSystem for Request<'_> {
     ) -> io::Result<()> {
         let list = || {
             let (folder, inode) = self.files.find_folder(node)?;
-            if handle != 0 && handle != inode {
-                return Err(error(libc::ESTALE));
+            let listing = self.files.list(&folder, (node, inode), after == 0)?;
+            let is_a_copy = || {
+                (handle >> 32) as u32
+                    == digest_names(listing.iter().map(|it| &it.1).filter(|it| *it != "." && *it != ".."))
+            };
+            if handle == 0 || handle as u32 == inode as u32 || is_a_copy() {
+                return Ok((folder, listing));
             }
-            self.files.list(&folder, (node, inode), after == 0).map(|listing| (folder, listing))
+            Err(error(libc::ESTALE))
         };
         let (folder, listing) = list().map_err(|reason| self.fault(node, reason))?;
         let is_mount = self.files.tree.mounts_in(&folder);
@@ -351,14 +371,9 @@ impl FileSystem for Request<'_> {
     }
 }
 
-/// Everything is root's, as the job is. The host checks the client's own rights when a file is opened. A share by itself
-/// may have another size at each opening, so the guest asks for that every time.
-fn attributes(node: u64, path: &Path, version: Version) -> (stat64, Duration) {
-    let Version { bytes: size, modified: (seconds, nanos), mode, .. } = version;
-    let (seconds, mtimensec, blocks) = (seconds as u64, nanos as u32, size.div_ceil(SECTOR_BYTES));
-    let times = Attr { atime: seconds, mtime: seconds, ctime: seconds, mtimensec, ..Attr::default() };
-    let attr = Attr { ino: node, size, blocks, mode, nlink: 1, blksize: BLOCK_BYTES, ..times };
-    (attr.into(), if is_single(path, version) { Duration::ZERO } else { VALIDITY })
+/// It is the same in any order, and not zero for an empty folder.
+fn digest_names<'a>(names: impl Iterator<Item = &'a OsString>) -> u32 {
+    names.fold(1, |sum, name| sum.wrapping_add(digest(name.as_ref()) as u32))
 }
 
 fn plain_folder(node: u64) -> stat64 {
