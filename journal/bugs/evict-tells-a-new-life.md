@@ -1,0 +1,13 @@
+# `evict` does nothing for over half a minute if the other lost node has been started again
+
+**This bug is open.** A separate review of the clients' record found it.
+
+**How it showed.** One of five nodes fell silent. The first in the view died too, and was started again at once, as systemd does. `spanvm evict` named the silent one, so both were
+known to be gone. After 35 s the guest was still frozen, and `evict` said that it waited until every silent node was named. With another node restarted, the guest goes on at once. It breaks P21 and P169.
+
+**Cause.** From reading: `maintenance::evict` tells only the first member that is not named and answers, and does not check who has that address. The new process is asking to join the run, so it says `Done`, but it is no member and does nothing.
+That lasts until it gives up asking, after 20 rounds, most of which wait 2 s for the silent node (`lookout.rs`).
+
+**Fix.** None was tried. `evict` could tell every member. Naming both nodes should avoid it.
+
+**Test.** `tests/defects/protection/evict-tells-a-new-life`, an expected failure.
