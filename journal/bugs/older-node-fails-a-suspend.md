@@ -1,0 +1,11 @@
+# One node of an older release fails a `suspend` that worked
+
+**Found by** a separate review of upgrades.
+
+**How it shows.** A server that missed the upgrade comes back with its old release. It is no member, and the guest runs well without it. `suspend` saves the guest, and exits with 125 over that node's protocol. `resume`, `stop`, `recover-disk` and `cp` then refuse too, although they do without a node that is silent. Nothing is lost.
+
+**Cause.** From reading: once no node has the guest, a survey fails at any address that answers in another protocol, even one that is in no view.
+
+**Still open.** Only a member's protocol need count. Until then, stop or upgrade that node.
+
+**Test.** `tests/defects/released/older-node-fails-a-suspend`, which is expected to fail.

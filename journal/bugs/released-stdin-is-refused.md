@@ -1,0 +1,11 @@
+# A job that 0.1.0 suspended is refused its own stdin
+
+**Found by** a separate review of upgrades.
+
+**How it shows.** `CHANGELOG.md` says to give `resume` the same file, or to pass `--new-stdin`. The same file is refused. With `--new-stdin`, the job gets the start of the file twice: it read 16,787,134 bytes for 10,888,894, with status 0.
+
+**Cause.** Format version 1 has no record of the source, so `stdin::check` refuses any once a byte has been taken. Neither the refusal nor the upgrade step says that the file must then be cut.
+
+**Still open.** Give `--new-stdin` only the rest of the file, by `tail -c`. The refusal could say so.
+
+**Test.** `tests/defects/released/released-stdin-is-refused`, which is expected to fail.
