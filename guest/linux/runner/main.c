@@ -22,7 +22,9 @@ static struct request receive_request(void) {
         if (record.header.kind == START) {
             request.wants_results = record.header.number & WANTS_RESULTS;
             request.kills_leftovers = record.header.number & KILLS_LEFTOVERS;
+            request.merges_output = record.header.number & MERGES_OUTPUT;
             request.grace_s = record.header.mode;
+            note_landings(&record);
             complete = true;
         } else if (record.header.kind == ARGUMENT) {
             add_argument(&request, &record);
@@ -56,6 +58,7 @@ static void *obey_host(void *unused) {
         if (header.kind == END)
             end_input_at(header.number);
         if (header.kind == SIGNAL) {
+            close_output(header.number);
             stop_command(header.mode);
             sync();  // A second signal may cut the power at any moment.
         }
@@ -97,12 +100,14 @@ static void run_job(void) {
     open_ports();
     send_record((struct header){.kind = READY, .mode = VERSION}, "", "");
     hand_over_foreign_programs();  // The host's answer takes longer than this.
+    offer_emulator();
     start_thread(follow_real_time_clock, NULL);
     if (chdir("/job") != 0)
         fail("enter", "/job");
     struct request request = receive_request();
     bool has_data_disks = find_data_disks();
     make_results_folder();
+    begin_marking_covered();
     if (request.wants_results)
         begin_noting_changes();
 
@@ -114,6 +119,7 @@ static void run_job(void) {
     int status = finish_command(&request, request.wants_results || has_data_disks);
 
     adopt_commands_mounts();
+    mark_covered();
     hand_over(request.wants_results, status);
     finish_output();
     send_record((struct header){.kind = EXIT, .mode = status, .number = end_counting_input()}, "", "");
@@ -131,6 +137,7 @@ static void set_up_for_shell(void) {
 }
 
 static void serve_beside_shell(void) {
+    offer_emulator();
     start_thread(follow_real_time_clock, NULL);
     listen_for_visits(NULL);
 }

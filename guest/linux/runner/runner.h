@@ -29,7 +29,7 @@ enum stage { NO_JOB, STAGING, RUNNING, ENDED };
 struct request {
     char **arguments;  // ends in NULL
     size_t count;
-    bool wants_results, kills_leftovers;
+    bool wants_results, kills_leftovers, merges_output;
     unsigned grace_s;
 };
 
@@ -86,6 +86,7 @@ void begin_input(const char *path);
 void receive_entry(struct record record);
 
 // results.c
+void note_landings(struct record *record);
 void send_tree(const char *path);
 void make_results_folder(void);
 bool send_results(void);
@@ -97,6 +98,9 @@ bool has_changed_files(void);
 bool find_data_disks(void);
 void sync_data_disks(void);
 bool are_disks_held_up(struct disk_watch *watch);
+
+// shares.c
+bool are_shares_held_up(void);
 
 // connections.c
 struct unsent count_unsent(void);
@@ -111,6 +115,10 @@ bool wait_for_leftovers(unsigned grace_s, bool keeps_files, char names[static NA
 void grow_root(uint64_t bytes);
 void mount_share(uint64_t number, const char *path);
 
+// covered.c
+void begin_marking_covered(void);
+void mark_covered(void);
+
 // command.c
 pthread_t start_thread(void *(*run)(void *), void *argument);
 uint64_t now_ms(void);
@@ -121,6 +129,7 @@ _Noreturn void become_command(char **arguments, int standard[3]);
 int shell_status(int wait_status);
 void start_command(const struct request *request);
 void end_input_at(uint64_t offset);
+void close_output(enum port port);
 void stop_command(int signal);
 bool was_command_stopped(void);
 bool is_output_open(void);
@@ -130,6 +139,7 @@ void finish_output(void);
 
 // foreign.c
 void hand_over_foreign_programs(void);
+void offer_emulator(void);
 _Noreturn void run_foreign(const char *path, char **arguments);
 int lock_standard_input(void);
 
@@ -139,6 +149,7 @@ int add_prologue(const char *path);
 // container_command.c
 void note_command(void);
 void adopt_commands_mounts(void);
+void borrow_commands_mounts(void);
 
 // container.c
 _Noreturn void run_in_container(char **arguments);

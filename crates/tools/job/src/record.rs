@@ -31,6 +31,8 @@ pub const MAX_RECORD_BYTES: usize = HEADER_BYTES + MAX_NAME_BYTES + MAX_DATA_BYT
 pub const WANTS_RESULTS: u64 = 1;
 /// Likewise: kill what the command leaves running at once, and keep the command's status.
 pub const KILLS_LEFTOVERS: u64 = 2;
+/// Likewise, and on a visit: give the command one pipe for stdout and stderr, which is then all stdout.
+pub const MERGES_OUTPUT: u64 = 1 << 32;
 
 const HEADER_BYTES: usize = 24;
 
@@ -48,6 +50,7 @@ pub enum Kind {
     /// Both: make `name` a symbolic link to `data`. Out: it was modified `mode` nanoseconds after the second `number`, unless that is 0.
     Link,
     /// In: run the command with `mode` seconds of grace, and the options in `number`, such as [`WANTS_RESULTS`].
+    /// `data` has the paths at which shares show the folder for the results, each ended by a zero.
     /// Out: the command has started.
     Start,
     /// Both: the stream on port `mode` ends at offset `number`.
@@ -63,7 +66,7 @@ pub enum Kind {
     Exit,
     /// Out: the runner gave up, and `data` says why.
     Failure,
-    /// In: give the command the signal `mode`, and kill it if it outlasts its grace.
+    /// In: give the command the signal `mode`, and kill it if it outlasts its grace. Unless `number` is 0, first close its pipe to that port.
     Signal,
     /// Out: `/job/out` was not asked for and is not empty, or was asked for and has none of the files that the job has
     /// made. The root disk is synced.
@@ -72,9 +75,9 @@ pub enum Kind {
     Variable,
     /// In, on a visit: the terminal's size is now `number`, with the rows above 16 bits of columns.
     Resize,
-    /// In, on a visit: send the file or folder `name`.
+    /// In, on a visit: send the file or folder `name`. `data` is as in [`Kind::Start`].
     Fetch,
-    /// In, on a visit: give the job SIGTERM, or power off a guest that has none.
+    /// In, on a visit: give the job the signal `mode`, or SIGTERM for 0, or power off a guest that has none.
     /// The `mode` of the [`Kind::Exit`] that follows is a [`JobStage`].
     Stop,
     /// In: grow the root file system to `number` bytes.
