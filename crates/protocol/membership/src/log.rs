@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use raft::eraftpb::{self, ConfState, Entry, MessageType};
 use raft::{Config, RawNode, SnapshotStatus, StateRole};
-use spanvm_units::NodeId;
+use spanvm_planted::planted;
+use spanvm_units::{Epoch, NodeId};
 
 use crate::detector::{Detector, HEARTBEAT, SILENCE};
 use crate::ledger::{Change, Command, Ledger, MAX_VOTERS};
@@ -91,10 +92,62 @@ impl Log {
         self.raft.store().state.conf_state.voters.iter().map(|&id| NodeId(id as u32))
     }
 
-    /// Whether both the guest and the log can go on without some members. The log needs a majority of its voters.
+    /// Whether both the guest and the log can go on without some members.
     pub fn can_spare(&self, lost: &[NodeId]) -> bool {
-        2 * self.voters().filter(|voter| lost.contains(voter)).count() < self.voters().count()
-            && self.ledger().is_some_and(|ledger| ledger.can_spare(lost))
+        self.keeps_majority_without(lost) && self.ledger().is_some_and(|ledger| ledger.can_evict(lost))
+    }
+
+    /// A voter that has left is never heard again, although it counts until its role has been changed.
+    fn keeps_majority_without(&self, lost: &[NodeId]) -> bool {
+        let has_left = |node| self.ledger().is_some_and(|it| it.admission.departed.contains_key(&node));
+        let absent = self.voters().filter(|&voter| lost.contains(&voter) || has_left(voter));
+        2 * absent.count() < self.voters().count()
+    }
+
+    /// The last commit in this log, if two nodes vote and the guest could go on from it without the `other`.
+    ///
+    /// While those are the voters, nothing is committed that either log lacks, but all of it may be. So every entry counts.
+    pub fn last_commit_without(&self, other: NodeId) -> Option<Epoch> {
+        let is_a_pair = self.voters().count() == 2 && self.voters().any(|it| it == other);
+        let mut ledger = self.ledger().filter(|_| is_a_pair)?.clone();
+        for record in self.raft.store().unapplied().filter_map(Record::of) {
+            if let Record::Command(command, _) = record {
+                ledger.apply(command, &mut Vec::new());
+            }
+        }
+        ledger.can_abandon(other).then_some(ledger.commits.epoch)
+    }
+
+    /// Takes the other's vote with no majority, and commits the whole log. That is safe only if the other never does the same.
+    ///
+    /// If the log gives a third node a vote, those two may have gone on. That vote then counts at once, and a majority decides as usual.
+    pub fn abandon(&mut self, other: NodeId, out: &mut Outbox) -> Vec<Change> {
+        let third = self.raft.store().unapplied().find_map(|entry| match Record::of(entry) {
+            Some(Record::Role(node, Role::Voter)) => Some(node),
+            _ => None,
+        });
+        let mut changes = Vec::new();
+        if let Some(third) = third.filter(|_| !planted("unread-tail")) {
+            self.change_role(third, Role::Voter);
+            return changes;
+        }
+        self.cancel_hand_over();
+        self.change_role(other, Role::Out);
+        self.raft.campaign().expect("a voter may stand");
+        assert!(self.propose(Command::Abandon(other)), "the only voter does not lead");
+        while self.has_work() {
+            changes.append(&mut self.work(out));
+        }
+        assert!(
+            self.ledger().is_some_and(|it| it.admission.departed.contains_key(&other)),
+            "a vote is taken in vain"
+        );
+        changes
+    }
+
+    fn change_role(&mut self, node: NodeId, role: Role) {
+        let roles = self.raft.apply_conf_change(&role.given_to(node)).expect("a voter is left");
+        self.raft.mut_store().state.conf_state = roles;
     }
 
     pub fn learners(&self) -> impl Iterator<Item = NodeId> {
@@ -226,15 +279,21 @@ impl Log {
 
     fn apply(&mut self, entry: &Entry, changes: &mut Vec<Change>) {
         match Record::of(entry) {
+            // A suspect that comes back can itself commit its eviction, after the voters have changed.
+            Some(Record::Command(Command::Evict { nodes, .. }, _))
+                if !self.keeps_majority_without(&nodes) =>
+            {
+                changes.push(Change::EvictionVoid)
+            }
             Some(Record::Command(command, everyone_has)) => {
+                if let Command::Abandon(node) = command {
+                    self.change_role(node, Role::Out);
+                }
                 let store = self.raft.mut_store();
                 store.ledger.as_mut().expect("entries follow a snapshot").apply(command, changes);
                 store.compact(everyone_has);
             }
-            Some(Record::Role(node, role)) => {
-                let roles = self.raft.apply_conf_change(&role.given_to(node)).expect("a voter is left");
-                self.raft.mut_store().state.conf_state = roles;
-            }
+            Some(Record::Role(node, role)) => self.change_role(node, role),
             None => {}
         }
         self.raft.mut_store().applied = entry.index;
