@@ -6,6 +6,8 @@
 
 **Cause.** Format version 1 has no record of the source, so `stdin::check` refuses any once a byte has been taken. Neither the refusal nor the upgrade step says that the file must then be cut.
 
-**Still open.** Give `--new-stdin` only the rest of the file, by `tail -c`. The refusal could say so.
+**Fix.** The refusal gives the `tail -c` command for the rest, and so does the upgrade step. Nothing in that format can prove that a file is the same.
 
-**Test.** `tests/defects/released/released-stdin-is-refused`, which is expected to fail.
+**Cost.** One step by hand.
+
+**Test.** `tests/defects/released/released-stdin-is-refused`.

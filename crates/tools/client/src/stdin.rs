@@ -105,6 +105,7 @@ pub(crate) fn check(state: &StateFolder, job: &Job, other: OtherStdin) -> Result
         Some(last) if last.source == Source::Empty || goes_on(state, last.source, source)? => return Ok(()),
         // Format version 1 has no record of the source.
         None if taken == 0 => return Ok(()),
+        None => format!("give it all but the first {taken} bytes, as `tail -c +{}` does, and ", taken + 1),
         Some(Record { source: Source::File { .. }, name, .. }) => {
             format!("give it {name} again, unchanged, or ")
         }
