@@ -2,11 +2,12 @@
 //!
 //! The nodes do the work, and go on with it if these commands are killed. The commands only ask and then watch.
 
+use std::collections::BTreeSet;
 use std::thread::sleep;
 use std::time::Duration;
 
-use spanvm_control::{CallError, Connection, GuestStatus, Request};
-use spanvm_units::{MIN_PROTECTED_MEMBERS, NodeId};
+use spanvm_control::{CallError, GuestStatus, Request};
+use spanvm_units::{MIN_PROTECTED_MEMBERS, Member, NodeId};
 
 use crate::local::LocalNodes;
 use crate::state::Nodes;
@@ -55,9 +56,7 @@ pub fn drain(subject: &Subject, name: NodeName) -> Result<(), Error> {
         ));
         if let Some(member) = status.roster.member(status.leader.unwrap_or(status.roster.devices)) {
             let request = Request::Drain { run: target.run, node };
-            let asked =
-                route::open(member.address, &target.keys, PATIENCE).and_then(|mut to| to.order(&request));
-            if let Err(CallError::Refused(reason)) = asked
+            if let Err(CallError::Refused(reason)) = order(member, &target, &request)
                 && status_of(&mut target)?.roster.member(node).is_some()
             {
                 return Err(Error::DrainRefused { node, reason });
@@ -83,7 +82,7 @@ pub fn evict(subject: &Subject, names: &[NodeName]) -> Result<(), Error> {
     };
     let nodes = names.iter().map(find).collect::<Result<Vec<_>, _>>()?;
     let most = status.roster.vital_members().min(status.roster.assignments.len()) - 1;
-    if let Some(&node) = std::collections::BTreeSet::from_iter(&nodes).into_iter().nth(most) {
+    if let Some(&node) = BTreeSet::from_iter(&nodes).into_iter().nth(most) {
         let reason = "the guest cannot go on without so many: a majority must be left, with a parity for each node that is not";
         return Err(Error::EvictionRefused { node, reason });
     }
@@ -92,7 +91,8 @@ pub fn evict(subject: &Subject, names: &[NodeName]) -> Result<(), Error> {
         // The first two commits may be of epochs that the node had staged before it went.
         if status.epoch > first_epoch.next().next() {
             return Err(Error::EvictionRefused { node, reason: "it is running: use `spanvm drain`" });
-        } else if nodes.iter().all(|node| status.awaited.contains(node)) {
+        } else if BTreeSet::from_iter(&nodes) == BTreeSet::from_iter(&status.awaited) {
+            // Any other silent node may yet come back.
             return Err(Error::EvictionRefused {
                 node,
                 reason: "the guest cannot go on without its silent nodes: see `spanvm status`",
@@ -106,12 +106,22 @@ pub fn evict(subject: &Subject, names: &[NodeName]) -> Result<(), Error> {
         wait.explain("for the other nodes to go on, which they do once every silent node is named: see `spanvm status`");
         // A request that is lost is made again.
         let request = Request::Evict { run: target.run, nodes: nodes.clone() };
-        let tell = |address| Connection::open(address, &target.keys, PATIENCE)?.order(&request);
-        let _ = status.roster.members().any(|it| !nodes.contains(&it.id) && tell(it.address).is_ok());
+        let _ =
+            status.roster.members().any(|it| !nodes.contains(&it.id) && order(it, &target, &request).is_ok());
         sleep(INTERVAL);
         status = status_of(&mut target)?;
     }
     Ok(())
+}
+
+/// Another process may have the member's address by now, and neither its consent nor its refusal counts.
+fn order(member: &Member, target: &Target, request: &Request) -> Result<(), CallError> {
+    let mut connection = route::open(member.address, &target.keys, PATIENCE)?;
+    if connection.describe()?.member.id == member.id {
+        connection.order(request)
+    } else {
+        Err(CallError::Unexpected)
+    }
 }
 
 /// The status of a guest whose members can change.
