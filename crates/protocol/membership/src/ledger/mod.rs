@@ -148,7 +148,10 @@ impl Ledger {
                 changes.push(Change::RoomNoted);
                 self.planner.spill_pages.insert(node, pages);
                 self.unsettled |= self.planner.is_cramped;
-                self.review();
+                // Only a plan rests on room, and all members on one file system report at once.
+                if self.unsettled {
+                    self.review();
+                }
             }
             _ => {}
         }
