@@ -108,10 +108,23 @@ int shell_status(int wait_status) {
     return WIFSIGNALED(wait_status) ? 128 + WTERMSIG(wait_status) : WEXITSTATUS(wait_status);
 }
 
+// Opens the first file that execvp has tried, or returns -1.
+static int open_program(const char *program) {
+    if (strchr(program, '/'))
+        return open(program, O_RDONLY | O_CLOEXEC);
+    int file = -1;
+    for (char *folders = strdupa(getenv("PATH") ?: "/bin:/usr/bin"), *folder; file < 0 && (folder = strsep(&folders, ":"));) {
+        int parent = open(*folder ? folder : ".", O_PATH | O_CLOEXEC);
+        file = openat(parent, program, O_RDONLY | O_CLOEXEC);
+        close(parent);
+    }
+    return file;
+}
+
 // Linux has one error for a missing program and for its missing interpreter.
 static const char *explain_absence(const char *program) {
     char start[256] = "";
-    int file = strchr(program, '/') ? open(program, O_RDONLY | O_CLOEXEC) : -1;
+    int file = open_program(program);
     if (file < 0 || read(file, start, sizeof start - 1) < 0)
         return "command not found";
     return start[0] == '#' && start[strcspn(start, "\r\n")] == '\r' ? "its lines end in CRLF, as on Windows: save it with LF"
