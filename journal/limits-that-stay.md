@@ -11,7 +11,7 @@ These were weighed by reading. No fix was built for any of them, unless its row 
 | Another user who can read a `--disk` can lock it, and the run is refused. | Two users' runs must keep each other from one file, by whichever name they have it. |
 | A file on a kept disk that was never synced can be short. | The rest was only in the guest's memory, and the disk has no sign of it. |
 | A terminal can show output again after a kill. | A write and its record cannot be one step, and a terminal cannot be read back. The other choice is to lose output. |
-| A loss leaves the guest's date up to two seconds behind. | The real-time clock would have to leap at each failover, and the runner reads it in whole seconds, so it cannot see so small a leap. Nor can it be set from the new node's date, as at a resume: the nodes' clocks need not agree. |
+| A loss leaves the guest's date up to two seconds behind. | The real-time clock would have to leap at each failover, and the runner reads it in whole seconds, so it cannot see so small a leap. We had every restore set it from the new node's date, as a resume does. But the nodes' clocks need not agree: in one run, a loss put the guest's date 20 years ahead, where that node's was. A fix must add the pause, as one node's monotonic clock has measured it. |
 | An x86-64 `posix_spawn` of a missing program succeeds, and the child exits with 127. | QEMU makes a `vfork` a `fork`. POSIX allows that outcome. We patched its `fork` to share memory and wait, as `vfork` does. Both parents then aborted with "stack smashing detected", of a missing program and of one that exists, since the child runs QEMU on the same stack. |
 
 Three more have accounts of their own: [a stdin that fails](bugs/unread-stdin-stops-client.md), [a quiet kernel](bugs/quiet-kernel-drops-vcpus.md) and [a moved folder](bugs/moved-folder-stops-client.md).
