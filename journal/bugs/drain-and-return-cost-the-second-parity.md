@@ -6,6 +6,7 @@
 
 **Cause.** From reading: `Batch::towards` falls back to one parity when a step of a drain does not fit. The way back needs new stripes beside the old, which do not fit either.
 
-**Fix.** None was tried.
+**Fix.** None was built. Since parity is [made around full members](one-bad-disk-costs-the-second-parity.md), the script has passed in seven runs of seven,
+and the second parity came back in membership's test world with 26 to 34 MiB of room. One run took 46 views, so the bug is not yet taken to be gone.
 
 **Test.** `tests/defects/protection/drain-and-return-cost-the-second-parity`, an expected failure.

@@ -88,7 +88,9 @@ impl Ledger {
     fn could_be_saved_without(&self, node: NodeId) -> bool {
         let mut rest = self.successor();
         rest.members.retain(|member| member.id != node);
-        let rest = self.planner.clone().fail_over(rest, &[node], &[]);
+        let mut planner = self.planner.clone();
+        planner.leaving = None;
+        let rest = planner.fail_over(rest, &[node], &[]);
         (rest.members.iter().zip(rest.rooms())).all(|(member, (_, room))| {
             room.most_disk_pages() + room.snapshot_pages() <= member.spill_pages.into()
         })
