@@ -74,7 +74,8 @@ impl Room {
                 .max(budget - budget / WORKING_SHARE + file_pages),
             _ => divided_lasting_pages(budget) + file_pages,
         };
-        load.pages() <= most_pages && load.log_pages <= member.spill_pages.into()
+        let most_log_pages = shape.tolerance.most_log_pages.unwrap_or(u32::MAX).min(member.spill_pages);
+        load.pages() <= most_pages && load.log_pages <= most_log_pages.into()
     }
 
     /// How much of its slabs and parity is in RAM.

@@ -19,6 +19,9 @@ pub struct Tolerance {
     pub evict_after_s: Option<u32>,
     /// Whether output may leave although one more loss would take the state behind it.
     pub unprotected_output: bool,
+    /// The most that a second parity may take of a member's disk, if the user has said.
+    #[serde(default)]
+    pub most_log_pages: Option<u32>,
 }
 
 /// Where a parity is kept.
@@ -37,6 +40,7 @@ impl Tolerance {
         awaits_second_parity: false,
         evict_after_s: None,
         unprotected_output: false,
+        most_log_pages: None,
     };
 
     /// Two of each.

@@ -63,7 +63,13 @@ enum StoredTolerance {
 
 impl From<Tolerance> for StoredTolerance {
     fn from(
-        Tolerance { second_parity, awaits_second_parity, evict_after_s, unprotected_output }: Tolerance,
+        Tolerance {
+            second_parity,
+            awaits_second_parity,
+            evict_after_s,
+            unprotected_output,
+            most_log_pages: _,
+        }: Tolerance,
     ) -> Self {
         match second_parity {
             Some(Medium::Ram) => Self::SecondInRam(evict_after_s, unprotected_output),
@@ -85,7 +91,7 @@ impl From<StoredTolerance> for Tolerance {
                 (None, seconds, speaks)
             }
         };
-        Self { second_parity, awaits_second_parity, evict_after_s, unprotected_output }
+        Self { second_parity, awaits_second_parity, evict_after_s, unprotected_output, most_log_pages: None }
     }
 }
 
@@ -141,17 +147,25 @@ impl Manifest {
             resume,
         };
         let spare = Vec::from_iter(self.view.degraded.iter().cloned().map(SpareParity::from));
-        postcard::to_stdvec(&(stored, second, (self.synced.view, self.synced.count), spare))
-            .expect("a manifest can be encoded")
+        postcard::to_stdvec(&(
+            stored,
+            second,
+            (self.synced.view, self.synced.count),
+            spare,
+            tolerance.most_log_pages,
+        ))
+        .expect("a manifest can be encoded")
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
         let (stored, rest): (StoredManifest, _) = postcard::take_from_bytes(bytes).ok()?;
         let (second, rest): (SecondParities, _) = take_if_any(rest)?;
         let ((view, count), rest): ((ViewId, u64), _) = take_if_any(rest)?;
-        let (spare, _): (Vec<SpareParity>, _) = take_if_any(rest)?;
+        let (spare, rest): (Vec<SpareParity>, _) = take_if_any(rest)?;
+        let (most_log_pages, _) = take_if_any(rest)?;
         let synced = FlushNumber { view, count };
-        let (tolerance, mut holders) = (second.tolerance.into(), second.holders.into_iter());
+        let (tolerance, mut holders) =
+            (Tolerance { most_log_pages, ..second.tolerance.into() }, second.holders.into_iter());
         let StoredShape { vcpus, ram_pages, slab_pages, protect, interpret, disk_pages, allows_hub } =
             stored.shape;
         let stripe = |(id, slabs, holder, seeded)| Stripe {

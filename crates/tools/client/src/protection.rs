@@ -46,7 +46,10 @@ impl Protection {
         let lay_out = |(second_parity, shape): (Option<Medium>, Shape)| {
             let tolerance =
                 Tolerance { second_parity, evict_after_s, unprotected_output, ..Tolerance::ONE_LOSS };
-            place(Shape { tolerance, ..shape }, members.into(), disk_pages)
+            let mut view = place(Shape { tolerance, ..shape }, members.into(), disk_pages)?;
+            // The planner keeps later views to it, by an estimate. The first is checked exactly, below.
+            view.shape.tolerance.most_log_pages = disk_pages;
+            Ok(view)
         };
         let mut with_one = lay_out((None, shape)).map_err(Error::DoesNotFit)?;
         match parities {
