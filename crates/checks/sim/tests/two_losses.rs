@@ -65,9 +65,8 @@ fn two_parities_hold_with_few_frames() {
 
 /// See journal/bugs/second-eviction-stops-the-log.md.
 #[test]
-#[should_panic(expected = "SecondParity")]
-fn expected_failure_guest_goes_on_after_two_evictions_in_turn() {
-    run_all(32..33, Faults::SecondParity, Frames::Few);
+fn guest_goes_on_after_two_evictions_in_turn() {
+    assert_eq!(run_all(32..33, Faults::SecondParity, Frames::Few).frozen_for_good, 0);
 }
 
 #[test]
