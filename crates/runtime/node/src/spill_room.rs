@@ -144,7 +144,7 @@ impl SpillRoom {
     pub fn file_system(&self) -> u32 {
         let machine =
             fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_else(|_| rand::random::<[u8; 16]>().into());
-        let device = fs::metadata(&self.folder.path()).map_or(0, |folder| folder.dev());
+        let device = fs::metadata(self.folder.path()).map_or(0, |folder| folder.dev());
         crc32fast::hash(&[&machine[..], &device.to_le_bytes()].concat())
     }
 
@@ -251,7 +251,7 @@ impl SpillRoom {
             return Err(Errno::NOSPC.into());
         }
         wanted.into_iter().try_for_each(|(file, bytes)| file.reserve(bytes))?;
-        File::open(&self.folder.path())?.sync_all()
+        File::open(self.folder.path())?.sync_all()
     }
 
     fn free_bytes(&self, owed_bytes: u64) -> u64 {
