@@ -59,6 +59,19 @@ fn disk_that_takes_nothing_loses_the_log_and_stops_nobody() {
 }
 
 #[test]
+fn stuck_disk_keeps_a_log_whole_until_it_is_dispensable() {
+    let full = File::options().read(true).write(true).open("/dev/full").unwrap();
+    let logs = LogFile::start(full, BACKLOG_BYTES).unwrap();
+    let (mut log, records) = (Log::new(&logs, BLOCK_BYTES, compact), BACKLOG_BYTES as u64 / 4);
+    (0..records).for_each(|_| append(&mut log, 1));
+    assert!(logs.is_stuck() && !logs.has_lost_a_log());
+    assert_eq!(sum(&log.read().unwrap()), records);
+    logs.set_dispensable(true);
+    (0..BLOCK_BYTES).for_each(|_| append(&mut log, 1));
+    assert!(logs.has_lost_a_log());
+}
+
+#[test]
 fn damaged_log_is_never_read_and_is_lost_at_its_next_compaction() {
     let file = quick_file();
     let logs = LogFile::start(file.try_clone().unwrap(), BACKLOG_BYTES).unwrap();

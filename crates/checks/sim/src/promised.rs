@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use spanvm_membership::Status;
-use spanvm_units::{NodeId, ViewId};
+use spanvm_units::NodeId;
 
 use crate::faults::{Fault, LOOK_AGAIN};
 use crate::world::{Event, World};
@@ -15,8 +15,8 @@ use crate::world::{Event, World};
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Step {
     Kill,
-    /// The operator says that a dead node is gone for good. Its view had given up so many second parities when it died.
-    Evict(NodeId, ViewId, usize),
+    /// The operator says that a dead node is gone for good.
+    Evict(NodeId),
     Mend(NodeId),
 }
 
@@ -52,12 +52,7 @@ impl World {
                 Some(status) => self.kill_as_many_as_it_survives(&status),
                 None => self.plan_step(LOOK_AGAIN, step),
             },
-            Step::Evict(dead, view, known) if self.view.member(dead).is_some() => {
-                // An open bug: journal/bugs/parity-given-up-beside-a-loss.md.
-                self.nemesis.may_have_lost_two |= self
-                    .nodes
-                    .values()
-                    .any(|node| parities_given_up(&node.engine.membership(), view) > known);
+            Step::Evict(dead) if self.view.member(dead).is_some() => {
                 self.nodes.values().for_each(|node| node.engine.declare_gone(dead));
                 self.plan_step(10 * LOOK_AGAIN, step);
             }
@@ -87,10 +82,7 @@ impl World {
         for victim in victims {
             self.cut_some_lanes_of(victim);
             self.stop(victim, true);
-            self.plan_step(
-                LOOK_AGAIN,
-                Step::Evict(victim, status.view, parities_given_up(status, status.view)),
-            );
+            self.plan_step(LOOK_AGAIN, Step::Evict(victim));
         }
         self.nemesis.last_fault_at = self.now;
     }
@@ -104,11 +96,4 @@ impl World {
     fn plan_step(&mut self, delay: Duration, step: Step) {
         self.plan(self.now + delay, Event::Fault(Fault::Promised(step)));
     }
-}
-
-fn parities_given_up(status: &Status, view: ViewId) -> usize {
-    let is_one = |news: &&String| {
-        news.starts_with(&format!("view {view}:")) && news.contains("second parity is given up")
-    };
-    status.history.iter().filter(is_one).count()
 }

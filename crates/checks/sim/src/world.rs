@@ -302,8 +302,10 @@ impl World {
     fn judge_new_output(&mut self, id: NodeId) -> Result<(), Violation> {
         let (engine, view) = (&self.nodes[&id].engine, &self.view);
         let status = engine.membership();
-        let is_a_pair =
-            view.members.len() < MIN_PROTECTED_MEMBERS || Some(status.epoch) <= self.last_commit_of_two;
+        // The node may have entered a view whose effect has yet to be routed.
+        let members =
+            engine.view().map_or(view.members.len(), |its| its.members.len().min(view.members.len()));
+        let is_a_pair = members < MIN_PROTECTED_MEMBERS || Some(status.epoch) <= self.last_commit_of_two;
         let is_refusal = |news: &String| {
             news.starts_with(&format!("view {}:", view.id)) && news.contains("parity is not made")
         };

@@ -90,13 +90,12 @@ fn guest_survives_as_many_losses_as_status_says() {
 
 #[test]
 fn guest_survives_as_many_losses_as_status_says_with_the_second_parity_on_disk() {
-    lose_what_is_promised(Frames::FickleLogs);
+    assert_eq!(lose_what_is_promised(Frames::FickleLogs).frozen_for_good, 0);
 }
 
 /// See journal/bugs/parity-given-up-beside-a-loss.md.
 #[test]
-#[should_panic(expected = "frozen for good")]
-fn expected_failure_no_parity_is_given_up_between_a_loss_and_its_failover() {
+fn no_parity_is_given_up_between_a_loss_and_its_failover() {
     for seed in 0..400 {
         assert_eq!(
             run_all(seed..seed + 1, Faults::Promised, Frames::FickleLogs).frozen_for_good,

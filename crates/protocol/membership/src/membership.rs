@@ -257,6 +257,18 @@ impl Membership {
         self.ledger().map_or(Gate::Open, Ledger::gate)
     }
 
+    /// Tells the log once that this node's disk takes no more parity. Repeat it, and keep that parity whole, for as long as it says
+    /// that a failover may need it.
+    pub fn report_stuck_parity(&mut self) -> bool {
+        let me = self.me.id;
+        let Some(ledger) = self.ledger().filter(|it| it.relies_on_second_parity_of(me)) else { return false };
+        if !ledger.planner.stuck_parities.contains_key(&me) && self.departure.is_none() {
+            self.ask_leader(Body::SecondParityStuck(ledger.view.id));
+            self.settle(false);
+        }
+        true
+    }
+
     /// Tells the log once that this node has lost some of the parity on its disk. Repeat it for as long as it says
     /// that the log still counts on that parity, and report no epoch meanwhile.
     pub fn report_lost_parity(&mut self) -> bool {
@@ -335,6 +347,7 @@ impl Membership {
             Body::Disk(_, node, DiskNews::Lagging) if !self.lags_behind_two_others(node) => {}
             Body::Disk(view, node, news) => self.propose(Command::Disk { view, node, news }),
             Body::Claim(view, is_met) => self.propose(Command::Claim { view, node: from, is_met }),
+            Body::SecondParityStuck(view) => self.propose(Command::SecondParityStuck { view, node: from }),
             Body::SecondParityLost(view) => self.propose(Command::SecondParityLost { view, node: from }),
             Body::Refusal(view, account) => self.handle_refusal(from, view, account),
             Body::Dropped(departure) => self.leave(departure),

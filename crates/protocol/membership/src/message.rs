@@ -46,6 +46,8 @@ pub(crate) enum Body {
     Claim(ViewId, bool),
     /// To the leader: the sender has lost some of the parity on its disk.
     SecondParityLost(ViewId),
+    /// To the leader: the sender's disk takes no more of that parity, which is still whole.
+    SecondParityStuck(ViewId),
     /// To the leader, from a member that cannot be drained, until the log shows that it may just go.
     Excuse,
     /// To the leader: a silent member is known to be gone. Whoever knows that repeats it.

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use spanvm_units::{Inheritance, MIN_PROTECTED_MEMBERS, Member, NodeId, Stripe, StripeId, View};
+use spanvm_units::{Epoch, Inheritance, MIN_PROTECTED_MEMBERS, Member, NodeId, Stripe, StripeId, View};
 
 use crate::assign::{ids, ring, spread};
 use crate::batch::{Batch, all_slabs};
@@ -36,6 +36,8 @@ pub(crate) struct Planner {
     pub spill_pages: BTreeMap<NodeId, u32>,
     /// The members whose disks are full, failing or hung, and so are given no replica.
     pub bad_disks: BTreeSet<NodeId>,
+    /// The members whose disks take no more of their second parities, each with the commit at which those are given up.
+    pub stuck_parities: BTreeMap<NodeId, Epoch>,
 }
 
 /// Where things will be after the switch.
@@ -64,6 +66,7 @@ impl Planner {
             is_cramped: false,
             spill_pages: BTreeMap::new(),
             bad_disks: passed_over(first),
+            stuck_parities: BTreeMap::new(),
         };
         if first.is_held() {
             planner.are_owners_known = planner.targets(first, &first.members).0 == first.homes;

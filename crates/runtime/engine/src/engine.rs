@@ -325,7 +325,9 @@ impl Engine {
 impl Engine {
     fn report_and_tick(&self, now: Duration) {
         let group = &mut *self.group.lock();
-        let owes_news = self.cx.pool.logs().has_lost_a_log() && group.membership.report_lost_parity();
+        let logs = self.cx.pool.logs();
+        logs.set_dispensable(logs.is_stuck() && !group.membership.report_stuck_parity());
+        let owes_news = logs.has_lost_a_log() && group.membership.report_lost_parity();
         if let Some((view, epoch, staged)) = self.cx.report.lock().take_if(|_| !owes_news)
             && !self.cx.refusals.has_ended(view)
         {

@@ -3,15 +3,15 @@
 //! To append touches only RAM. One thread, the *writer*, moves whole blocks to the file, and compacts a log that has outgrown
 //! its limit. Nothing is synced, since the file does not outlive the process.
 //!
-//! A slow disk slows those who append, once the backlog is full. A disk that takes next to nothing does not stop them: their logs are
-//! *lost*, as is one that cannot be read back. [`LogFile::has_lost_a_log`] says so until those logs are dropped.
+//! A slow disk slows those who append, once the backlog is full. A disk that takes next to nothing does not stop them: it is *stuck*,
+//! and what they append stays in RAM. Once its logs can be done without, or have taken too much RAM, they are *lost*, as is one that cannot be read back. [`LogFile::has_lost_a_log`] says so until those logs are dropped.
 
 mod blocks;
 
 use std::collections::VecDeque;
 use std::fs::File;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use std::{fmt, io, thread};
@@ -26,6 +26,8 @@ use crate::spill::SHRINK_STEP_BYTES;
 const LEAST_BATCH_BYTES: usize = 256 << 10;
 /// How long a full backlog may take to move by a quarter. It is well within what a worker may take before its node counts as hung.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// How many full backlogs may wait for a stuck disk, while a failover may need its logs.
+const MOST_STUCK_BACKLOGS: usize = 6;
 /// For how long a disk that is too slow should get no new logs, which is time enough to plan them elsewhere.
 const REST: Duration = Duration::from_secs(5);
 /// The first rest of a disk that keeps failing reads. Each return of the parity to it costs a repair.
@@ -48,6 +50,7 @@ pub struct LogFile {
     has_grown: Condvar,
     has_shrunk: Condvar,
     lost_logs: AtomicUsize,
+    is_dispensable: AtomicBool,
     /// Every log in the file, in the order in which they will be scrubbed.
     unscrubbed: Mutex<VecDeque<Weak<Shared>>>,
 }
@@ -129,6 +132,16 @@ impl LogFile {
         self.lost_logs.load(SeqCst) > 0
     }
 
+    /// Whether the disk takes next to nothing.
+    pub fn is_stuck(&self) -> bool {
+        self.backlog.lock().is_stuck
+    }
+
+    /// Says whether nothing counts on the logs, so that a stuck disk may lose them at once.
+    pub fn set_dispensable(&self, is_dispensable: bool) {
+        self.is_dispensable.store(is_dispensable, SeqCst);
+    }
+
     /// Whether the disk is stuck, has just been too slow, or keeps failing reads.
     pub fn is_unfit(&self) -> bool {
         let backlog = self.backlog.lock();
@@ -158,11 +171,11 @@ impl LogFile {
         self.backlog.lock().is_stuck = is_stuck;
     }
 
-    /// Hands the writer a block of a log, and waits while the backlog is full. Says whether the disk still takes blocks.
+    /// Hands the writer a block of a log, and waits while the backlog is full. Says whether the log is kept.
     fn submit(&self, log: &Arc<Shared>) -> bool {
         if self.blocks.file.is_none() {
             log.write_out().expect("RAM takes every write");
-            return !self.backlog.lock().is_stuck;
+            return self.keeps_logs(&self.backlog.lock());
         }
         let (mut backlog, block_bytes) = (self.backlog.lock(), self.blocks.block_bytes());
         backlog.logs.push_back(Arc::downgrade(log));
@@ -174,7 +187,13 @@ impl LogFile {
                 self.stop_waiting(&mut backlog);
             }
         }
-        !backlog.is_stuck
+        self.keeps_logs(&backlog)
+    }
+
+    fn keeps_logs(&self, backlog: &Backlog) -> bool {
+        let has_room =
+            backlog.logs.len() * self.blocks.block_bytes() <= MOST_STUCK_BACKLOGS * self.most_backlog_bytes;
+        !backlog.is_stuck || has_room && !self.is_dispensable.load(SeqCst)
     }
 
     fn stop_waiting(&self, backlog: &mut Backlog) {

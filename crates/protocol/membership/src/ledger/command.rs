@@ -42,6 +42,8 @@ pub(crate) enum Command {
     SecondParityLost { view: ViewId, node: NodeId },
     /// One member of a pair has taken the other's vote, on a warrant.
     Abandon(NodeId),
+    /// A member's disk takes no more of that parity, which is still whole.
+    SecondParityStuck { view: ViewId, node: NodeId },
 }
 
 /// What a command did.

@@ -135,6 +135,9 @@ impl Ledger {
             {
                 self.give_up_second_parities(node, changes);
             }
+            Command::SecondParityStuck { view, node } if view == self.view.id => {
+                self.note_stuck_parities(node, changes)
+            }
             Command::Gone(node) if self.view.member(node).is_some() => {
                 self.admission.gone.insert(node);
                 changes.push(Change::GoneNoted);
@@ -169,6 +172,7 @@ impl Ledger {
         (self.commits.epoch, self.commits.view, self.commits.exposed) = (epoch, self.view.clone(), false);
         self.admission.gone.clear();
         changes.push(Change::Committed(epoch));
+        self.give_up_stuck_parities(changes);
         if staged.whole && !self.commits.whole {
             self.commits.whole = true;
             changes.extend(self.has_retired_degraded().then_some(Change::Repaired));

@@ -15,6 +15,25 @@ impl Ledger {
             || view.degraded.iter().any(|parity| is_second_of(parity, node))
     }
 
+    /// A member's disk takes no more of its second parities. They stop counting towards `survives` at once, but stay whole, since
+    /// another member may have died unnoticed. Every member cuts the epoch after next only after this entry, so its commit rules that out.
+    pub(super) fn note_stuck_parities(&mut self, node: NodeId, changes: &mut Vec<Change>) {
+        if self.relies_on_second_parity_of(node) {
+            self.planner.stuck_parities.entry(node).or_insert(self.commits.epoch.next().next());
+            changes.push(Change::DiskNoted);
+        }
+    }
+
+    pub(super) fn give_up_stuck_parities(&mut self, changes: &mut Vec<Change>) {
+        let (epoch, is_held) = (self.commits.epoch, self.view.is_held());
+        let due = self.planner.stuck_parities.extract_if(.., |_, due| *due <= epoch && !is_held);
+        for (node, _) in Vec::from_iter(due) {
+            if self.relies_on_second_parity_of(node) {
+                self.give_up_second_parities(node, changes);
+            }
+        }
+    }
+
     /// A member's disk has lost some of its second parities. A planned view makes all of them anew.
     ///
     /// A held view can only be saved as it began, so the guest is held again after that.

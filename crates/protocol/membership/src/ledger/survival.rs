@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use spanvm_units::{
-    Epoch, MIN_COPIES, MIN_MEMBERS_FOR_TWO_LOSSES, MIN_PROTECTED_MEMBERS, NodeId, SlabId, Stripe,
+    Code, Epoch, MIN_COPIES, MIN_MEMBERS_FOR_TWO_LOSSES, MIN_PROTECTED_MEMBERS, NodeId, SlabId, Stripe,
 };
 
 use super::Ledger;
@@ -100,6 +100,11 @@ impl Ledger {
     pub(super) fn spare_parities(&self, lost: &[NodeId]) -> Option<usize> {
         let (view, is_whole) = (&self.view, self.commits.whole);
         let count_left = |holder: NodeId| isize::from(!lost.contains(&holder));
+        // A stuck parity still serves a failover, but is promised to nobody.
+        let count_parity = |holder: NodeId, code: Code| match code {
+            Code::Weighted if lost.is_empty() && self.planner.stuck_parities.contains_key(&holder) => 0,
+            _ => count_left(holder),
+        };
         let count_lost = |slabs: &[SlabId]| {
             slabs.iter().filter(|slab| lost.contains(&view.homes[slab.index()])).count() as isize
         };
@@ -109,12 +114,15 @@ impl Ledger {
             slabs.iter().for_each(|slab| spare[slab.index()] = left);
         };
         for stripe in self.stripes_relied_on().filter(|stripe| stripe.seeded || is_whole) {
-            cover(&stripe.slabs, stripe.holders().map(count_left).sum());
+            cover(
+                &stripe.slabs,
+                stripe.holders().zip(Code::ALL).map(|(holder, code)| count_parity(holder, code)).sum(),
+            );
         }
         // A parity that is becoming a slab is not spare, and is lost along with that slab.
         let mut degraded = BTreeMap::new();
         for parity in self.degraded() {
-            *degraded.entry(&parity.slabs).or_default() += count_left(parity.holder);
+            *degraded.entry(&parity.slabs).or_default() += count_parity(parity.holder, parity.code);
         }
         degraded.into_iter().for_each(|(slabs, parities)| cover(slabs, parities));
         spare.into_iter().min()?.try_into().ok()
