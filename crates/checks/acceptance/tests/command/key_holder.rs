@@ -112,16 +112,17 @@ fn sigterm_drains_a_node_even_during_a_failover_and_ends_one_that_cannot_be_drai
 #[test]
 fn client_ends_when_a_node_that_the_guest_cannot_spare_has_been_restarted() {
     let sandbox = Sandbox::new();
-    let mut cluster = cluster_of(&sandbox, 3);
+    let mut cluster = cluster_of(&sandbox, 4);
     let mut run = sandbox.start(&mut toy(&sandbox, "--config cluster.toml", ENDLESS));
     run.wait_for("progress 1 ", LIMIT);
-    protected_on(&sandbox, 3);
+    protected_on(&sandbox, 4);
+    let _survivors = cluster.nodes.split_off(2);
+    cluster.addresses.truncate(2);
     for kind in [Signal::STOP, Signal::KILL] {
-        cluster.nodes[..2].iter().for_each(|node| signal(node.id(), kind));
+        cluster.nodes.iter().for_each(|node| signal(node.id(), kind));
     }
-    for address in cluster.addresses[..2].to_vec() {
-        cluster.add(&sandbox, &address, "");
-    }
+    cluster.nodes.clear();
+    cluster.restart(&sandbox);
     let finished = run.finish(LIMIT);
     assert!(finished.code == Some(125) && finished.stderr.contains("lost for good"), "{finished}");
 }
