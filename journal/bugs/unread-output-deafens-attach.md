@@ -1,0 +1,11 @@
+# Saved output makes `attach` deaf to signals
+
+**Found by** a separate review of the fixes to pipes and signals.
+
+**How it shows.** `attach` writes what a hangup saved to a slow pipe that is partly full. Neither a hangup nor two SIGTERMs end it.
+
+**Cause.** From reading: `open_outlets` writes those bytes on the thread that is to heed the signals, before it begins to.
+
+**Still open.** The stream's own thread could write them.
+
+**Test.** `tests/defects/results/unread-output-deafens-attach`, which is expected to fail.
