@@ -314,7 +314,9 @@ impl World {
                 u64::from(status.protected && !self.has_begun_without_parity);
         }
         self.last_shown_in = status.view;
-        if view.shape.protect && !is_a_pair {
+        if view.shape.protect && is_a_pair {
+            ensure!(status.survives > 0, "node {id} of a pair released output that its loss would take back");
+        } else if view.shape.protect {
             ensure!(engine.is_protected(), "node {id} released output that one more loss would take back");
             self.coverage.outputs_after_repair +=
                 u64::from(engine.status().rollback.is_some_and(|it| it.view == self.view.id));

@@ -31,6 +31,7 @@ fn terminal_is_shown_a_boot_in_progress() {
     terminal.expect("spanvm: booting");
     terminal.press("\x03");
     assert_eq!(run.finish(LIMIT).code, Some(130));
+    assert_eq!(sandbox.processes(), [0; 0]);
 }
 
 #[test]
