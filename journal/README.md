@@ -195,6 +195,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [searching-the-proof](searching-the-proof.md) | Searching the proof that a copy is the newest. |
 | [thirteenth-check](thirteenth-check.md) | Eight separate reviews, the outside check, and what the first fixes after f15e914 cost. |
 | [fourteenth-check](fourteenth-check.md) | Why CI refused the first fixes, six more reviews, and the outside check. |
+| [fifteenth-check](fifteenth-check.md) | Reviews of pairs, upgrades and real assemblers, the main job with a kill, and old suspicions. |
 | [checking-chunks](checking-chunks.md) | Replaying every chunk that commits, and racing them on real nodes. |
 | [fuzzing](fuzzing.md) | Everything that reads input. |
 | [reach](reach.md) | Showing that the fault tests reach what they claim to. |

@@ -46,7 +46,7 @@ With chunks off again, these ran in turn on a quiet host, and nothing asked for 
 | idba | 142 | 545 | **over 720,** at 329 G | over 540, at 405 G |
 | abyss | not run | not run | 546 | not run |
 
-abyss's contigs had 99.93% of the genome's 31-mers, and 124 others. They were not compared with QEMU's.
+abyss's contigs had 99.93% of the genome's 31-mers, and 124 others. [So have QEMU's](fifteenth-check.md#old-suspicions).
 
 **So default settings had become slower for idba,** with 84 misses in a million instructions for 13. Four of steering's new rules for chunks applied without them too, which makes trials of spreading
 longer and more frequent. They now need chunks. That build was at 430 of some 434 G when its limit of 560 s ended it, with 14 misses in a million. Its contigs were therefore not checked.
