@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustc_hash::FxBuildHasher;
 use spanvm_engine::{Counters, Engine, Switches, Worked};
-use spanvm_membership::{Departure, View};
+use spanvm_membership::{Departure, State, View};
 use spanvm_profile::Count;
 use spanvm_units::{Epoch, MIN_PROTECTED_MEMBERS, NodeId, ViewId};
 
@@ -315,7 +315,13 @@ impl World {
         }
         self.last_shown_in = status.view;
         if view.shape.protect && is_a_pair {
-            ensure!(status.survives > 0, "node {id} of a pair released output that its loss would take back");
+            // `survives` is 0 in a freeze, and while a third member waits for its vote.
+            let is_settled =
+                status.state == State::Running && status.view == view.id && view.members.len() == 2;
+            ensure!(
+                !is_settled || status.survives > 0,
+                "node {id} of a pair released output that its loss would take back"
+            );
         } else if view.shape.protect {
             ensure!(engine.is_protected(), "node {id} released output that one more loss would take back");
             self.coverage.outputs_after_repair +=
