@@ -8,6 +8,6 @@
 
 **Fix.** The server is told of the inputs too.
 
-**Cost.** A run that an earlier build began has no record of them.
+**Cost.** A run that an earlier build began has no record of their places: see [upgrade-breaks-a-shared-link](upgrade-breaks-a-shared-link.md).
 
 **Test.** `tests/defects/results/shared-link-misses-an-input`.

@@ -83,7 +83,8 @@ impl FileServer {
         let is_over = reporter.is_over.clone();
         let names = state.streams().join("shared-names");
         let secrets = Protected::new(&[]).with_run(state, run).secrets;
-        let files = HostFiles::new(run.shares.clone(), run.inputs.clone(), &secrets, &names, reporter);
+        let files = HostFiles::new(run.shares.clone(), run.inputs.clone(), &secrets, &names, reporter)
+            .map(|files| files.with_input_sources(run.sources.inputs.clone()));
         let (files, tasks, has_tasks) =
             (files.map_err(Error::file("open", &names))?, Mutex::default(), Condvar::new());
         let shared = Arc::new(Shared { files, tasks, has_tasks, row: Mutex::default(), is_over });

@@ -84,12 +84,15 @@ impl SharedFiles {
             None => TOP,
         };
         let node = match known.last() {
-            None => first,
-            Some(_) if parent == TOP && self.witness.passes_errors() => first,
+            None if self.has_all_that_was_inherited(path) => first,
+            _ if parent == TOP && self.witness.passes_errors() => first,
             Some(last) if last.parent == parent && self.has_all_that_was_given(path) => last.node,
-            Some(_) if parent == TOP => return Err(error(libc::ESTALE)),
-            Some(_) => vary(first, identity),
+            _ if parent == TOP => return Err(error(libc::ESTALE)),
+            _ => vary(first, identity),
         };
+        if known.is_empty() {
+            self.note_inherited(path)?;
+        }
         self.ledger
             .lock()
             .record(Entry::Folder { first, folder: Folder { node, identity, parent } })
@@ -108,6 +111,44 @@ impl SharedFiles {
                 version => version.is_file() || self.likeness(&path, version).is_ok_and(|it| it == likeness),
             })
         })
+    }
+
+    /// The same for a folder that the ledger does not know, because it was lost or is of format version 1 or 2. It has no record of
+    /// the names that have gone. So they may be missing only from the very same folder, which a file that is untouched shows.
+    fn has_all_that_was_inherited(&self, folder: &Path) -> bool {
+        let mut has_all = true;
+        for (path, nodes) in self.nodes.inherited_below(folder) {
+            let Ok(version) = self.tree.metadata(path).map(|it| Version::of(path, &it)) else {
+                has_all = false;
+                continue;
+            };
+            if !version.is_folder() && nodes.contains(&version.number) {
+                return true;
+            }
+            let was_opened =
+                |&&node: &&u64| self.ledger.lock().given(node).is_some_and(|it| it.version.is_file());
+            let opened = Vec::from_iter(nodes.iter().filter(was_opened));
+            has_all =
+                has_all && (opened.is_empty() || opened.iter().any(|&&node| self.open_file(node).is_ok()));
+        }
+        has_all
+    }
+
+    /// Records the inherited names that such a folder has, so that the next one in its place must have them too.
+    fn note_inherited(&self, folder: &Path) -> io::Result<()> {
+        for (path, nodes) in self.nodes.inherited_below(folder) {
+            let name = Name::of(path);
+            if self.ledger.lock().shown(name).is_none()
+                && let Ok(version) = self.tree.metadata(path).map(|it| Version::of(path, &it))
+                && let Ok(likeness) = self.likeness(path, version)
+            {
+                let mut ledger = self.ledger.lock();
+                let node = nodes.iter().copied().find(|&node| ledger.number(node) == version.number);
+                let shown = Some(Shown { node: node.unwrap_or(version.number), likeness });
+                ledger.record(Entry::Shown { name, shown })?;
+            }
+        }
+        Ok(())
     }
 
     /// To be called as a file is opened. If the bytes that the guest may have cached are no longer the host's, its node goes stale.
@@ -130,9 +171,10 @@ impl SharedFiles {
         if is_news { ledger.record(Entry::Checked { node, identity, is_settled }) } else { Ok(()) }
     }
 
-    /// The size that a file which the guest has opened has now, unless another has taken its path.
+    /// The size that a file which the guest has opened has now, unless another is known to have taken its path.
     pub fn size_in_place(&self, node: u64) -> Option<u64> {
         let metadata = self.tree.metadata(&self.path(node).ok()?).ok()?;
-        (self.ledger.lock().given(node)?.identity? == identity_of(&metadata)).then_some(metadata.len())
+        let identity = self.ledger.lock().given(node)?.identity;
+        identity.is_none_or(|it| it == identity_of(&metadata)).then_some(metadata.len())
     }
 }

@@ -66,6 +66,12 @@ impl HostFiles {
         Ok(Self(SharedFiles::new(Tree::new(shares, inputs, hidden)?, nodes, ledger, Box::new(witness))))
     }
 
+    /// Format versions 1 and 2 record only the host's paths of the inputs. A link to one keeps its own target, as it did then.
+    pub fn with_input_sources(mut self, sources: Vec<PathBuf>) -> Self {
+        self.0.tree.unplaced = sources;
+        self
+    }
+
     /// Lets a server on another machine, or after a reboot, rely on all that this one knows. Later requests may fail.
     pub fn seal(&self) -> io::Result<()> {
         self.0.ledger.try_lock_for(SEAL_PATIENCE).ok_or(io::ErrorKind::TimedOut)?.seal()

@@ -6,10 +6,11 @@
 //! The way back, from a number to its path, is only a cache. It is kept in a file that is never synced, and if a number is
 //! not there, every share is searched once.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, Read, Write};
+use std::ops::Bound;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Once;
@@ -26,6 +27,8 @@ pub(crate) const TOP: u64 = 1;
 
 pub(crate) struct Nodes {
     paths: Mutex<HashMap<u64, PathBuf>>,
+    /// The nodes that earlier servers gave, by path.
+    inherited: BTreeMap<PathBuf, Vec<u64>>,
     /// For each node: a zero, its number and a checksum in hexadecimal, and its path.
     log: File,
     search: Once,
@@ -36,9 +39,11 @@ impl Nodes {
         let (mut log, mut bytes) =
             (File::options().read(true).append(true).create(true).open(log)?, Vec::new());
         log.read_to_end(&mut bytes)?;
-        let paths =
+        let paths: HashMap<_, _> =
             bytes.split(|&byte| byte == 0).filter_map(decode).chain([(TOP, PathBuf::new())]).collect();
-        Ok(Self { paths: Mutex::new(paths), log, search: Once::new() })
+        let mut inherited = BTreeMap::<_, Vec<_>>::new();
+        paths.iter().for_each(|(&node, path)| inherited.entry(path.clone()).or_default().push(node));
+        Ok(Self { paths: Mutex::new(paths), inherited, log, search: Once::new() })
     }
 
     /// Numbers a file that the guest is about to hear of. Of two paths with one hash, the second is refused.
@@ -69,6 +74,12 @@ impl Nodes {
             .filter(|path| path.starts_with(folder) && *path != folder)
             .cloned()
             .collect()
+    }
+
+    /// The paths below a folder that earlier servers told the guest of, each with all its nodes.
+    pub fn inherited_below(&self, folder: &Path) -> impl Iterator<Item = (&PathBuf, &Vec<u64>)> {
+        let later = self.inherited.range::<Path, _>((Bound::Excluded(folder), Bound::Unbounded));
+        later.take_while(move |(path, _)| path.starts_with(folder))
     }
 
     fn add_all(&self, tree: &Tree) {

@@ -26,6 +26,8 @@ pub(crate) struct Tree {
     places: Vec<Place>,
     /// Those, and the inputs that the guest has copies of.
     given: Vec<Place>,
+    /// The host's paths of inputs whose places in the guest may not be on record.
+    pub unplaced: Vec<PathBuf>,
     /// For each place, once it has been opened.
     anchors: Vec<Mutex<Option<Anchor>>>,
     /// Whatever comes to be at these paths is hidden, such as a new copy of the key.
@@ -45,7 +47,8 @@ impl Tree {
             io::Result::Ok((fstat(&held).map(|it| (it.st_dev, it.st_ino))?, held))
         };
         let hidden = secrets.iter().flat_map(|path| if_present(hold(path)).transpose());
-        Ok(Self { places, given, anchors, hidden_paths, hidden: hidden.collect::<io::Result<_>>()? })
+        let hidden = hidden.collect::<io::Result<_>>()?;
+        Ok(Self { places, given, unplaced: Vec::new(), anchors, hidden_paths, hidden })
     }
 
     fn hides(&self, path: &Path, identity: (u64, u64)) -> bool {
@@ -124,8 +127,10 @@ impl Tree {
         if end.is_none() && place.has_own_end(&link)? {
             return Ok((own_target, false));
         }
+        let is_input = end.as_ref().is_some_and(|end| self.unplaced.iter().any(|it| end.starts_with(it)));
         match end.as_ref().map(|end| place.retarget(&link, &own_target, end, &self.given)) {
             Some(Some(target)) => Ok((target, false)),
+            Some(None) if is_input => Ok((own_target, false)),
             // Beside the share, the guest has other files than the host.
             Some(None) if climbs_out(path, &own_target) => Ok((Path::new(NOWHERE).join(own_target), true)),
             _ => Ok((own_target, true)),

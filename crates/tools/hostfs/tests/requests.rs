@@ -438,3 +438,53 @@ fn file_that_is_longer_than_its_size_does_not_pass_for_an_empty_one() {
     assert!(guest.open(Opcode::Open, guest.walk("0").unwrap()).is_ok());
     assert_eq!((guest.open(Opcode::Open, guest.walk("1").unwrap()), guest.faults()), (Err(libc::EIO), 1));
 }
+
+#[test]
+fn link_to_an_input_with_no_place_on_record_keeps_its_target() {
+    let root = host();
+    fs::write(root.path().join("input"), "").unwrap();
+    for name in ["input", "secret"] {
+        symlink(format!("../{name}"), root.path().join("shared").join(name)).unwrap();
+    }
+    let Guest(files, faults) = Guest::mount(&root);
+    let guest =
+        Guest(files.with_input_sources(vec![root.path().canonicalize().unwrap().join("input")]), faults);
+    let target = |path| guest.ask(Opcode::Readlink, guest.walk(path).unwrap(), &[]).unwrap();
+    assert_eq!(target("0/input"), b"../input");
+    assert_eq!(target("0/secret"), b"/proc/not-shared/../secret");
+}
+
+#[test]
+fn folder_that_the_ledger_does_not_know_may_lack_a_name_only_if_it_is_the_same() {
+    for (is_same, has_all) in [(true, false), (false, true), (false, false)] {
+        let root = host();
+        let at = |name: &str| root.path().join(name);
+        fs::write(at("shared/more"), "").unwrap();
+        let guest = Guest::mount(&root);
+        let shared = guest.walk("0").unwrap();
+        ["reads", "more"].iter().for_each(|name| _ = guest.look_up(shared, name).unwrap());
+        fs::remove_file(at("names.ledger")).unwrap();
+        let swap =
+            |away| fs::rename(at("shared"), at(away)).and_then(|()| fs::create_dir(at("shared"))).unwrap();
+        if !is_same {
+            swap("away");
+            ["reads", "more"].iter().for_each(|name| fs::write(at("shared").join(name), "").unwrap());
+        }
+        (!has_all).then(|| fs::remove_file(at("shared/more")).unwrap());
+        assert_eq!(Guest::new(&root).open(Opcode::Opendir, shared).is_ok(), is_same || has_all);
+        swap("further");
+        assert_eq!(Guest::new(&root).open(Opcode::Opendir, shared), Err(libc::ESTALE));
+    }
+}
+
+/// A read with no opening leaves what format versions 1 and 2 do.
+#[test]
+fn file_with_no_identity_on_record_shows_its_growth() {
+    let root = host();
+    let guest = Guest::mount(&root);
+    let node = guest.walk("0/reads").unwrap();
+    guest.read(Opcode::Read, node, 0).unwrap();
+    fs::write(root.path().join("shared/reads"), "shared/reads and more").unwrap();
+    let guest = Guest::new(&root);
+    assert_eq!((guest.size(node), guest.read(Opcode::Read, node, 12)), (Ok(21), Err(libc::ESTALE)));
+}
