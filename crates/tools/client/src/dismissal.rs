@@ -83,7 +83,12 @@ impl<'a> Dismissal<'a> {
         self.nodes().filter(|(_, node)| node.guest(self.run).is_some())
     }
 
-    /// The error for a node that has the key and speaks another protocol, if there is one.
+    /// Whether a node has the key, and speaks another protocol.
+    pub fn has_other_build(&self) -> bool {
+        self.answers.iter().any(|(_, answer)| answer.as_ref().is_err_and(CallError::is_another_build))
+    }
+
+    /// The error for such a node, if there is one.
     pub fn into_other_build(self) -> Option<Error> {
         let mut failures =
             self.answers.into_iter().filter_map(|(address, answer)| Some((address, answer.err()?)));

@@ -8,6 +8,7 @@ use std::net::SocketAddr;
 
 use spanvm_control::{GuestState, key_file};
 use spanvm_disk::{Recovered, Unchecked};
+use spanvm_transport::VERSION;
 use spanvm_units::NodeId;
 
 use crate::dismissal::{Dismissal, TOO_FEW};
@@ -29,7 +30,7 @@ pub(crate) enum Grounds {
     Wish,
     /// A node has shown that the guest has done its work, or never will.
     Proof,
-    /// The user wants it, whatever has become of the nodes.
+    /// The user wants it, whatever has become of the nodes, unless they answer in the protocol of another build that began the run.
     Force,
 }
 
@@ -206,7 +207,11 @@ fn dismiss_all(
         || matches!(run.stage, Stage::Loading | Stage::Ended)
         || run.stage == Stage::Suspended && !dismissal.has_member();
     let doubt = Error::InDoubt(state.path().to_owned());
-    if !is_certain && !dismissal.is_enough() {
+    // Nodes of the run's own protocol may well have its guest, and no force makes them hear this build.
+    let may_be_deaf = run.version != VERSION
+        && matches!(run.stage, Stage::Started | Stage::Ending(_))
+        && dismissal.has_other_build();
+    if (!is_certain || may_be_deaf) && !dismissal.is_enough() {
         return Err(dismissal.into_other_build().unwrap_or(doubt));
     }
     if !run.is_local() {

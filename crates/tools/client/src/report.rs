@@ -69,7 +69,8 @@ pub(crate) struct Survey {
     lost: HashSet<RunId>,
     /// Whether some node may be a member, but did not say.
     pub has_silence: bool,
-    wrong_peer: Option<(SocketAddr, CallError)>,
+    /// The nodes that have another key or another protocol.
+    wrong_peers: Vec<(SocketAddr, CallError)>,
 }
 
 /// The state of a guest.
@@ -210,10 +211,15 @@ impl Survey {
 
     /// A guest has not stopped just because this program is too old or too new to ask, or because someone other
     /// than its members answers at their addresses, or refuses the calls. It takes a [decisive](is_decisive) word.
+    /// A node of another protocol that was no member is only silent.
     pub fn understood(mut self, last_known: &Roster) -> Result<Self, Error> {
         self.weigh_refusals(last_known);
-        match self.wrong_peer {
-            Some((address, reason)) if self.best.is_none() && reason.is_another_build() => {
+        let may_be_member = |address| {
+            last_known.assignments.is_empty() || last_known.members().any(|member| member.address == address)
+        };
+        match self.wrong_peers.iter().position(|it| it.1.is_another_build() && may_be_member(it.0)) {
+            Some(at) if self.best.is_none() => {
+                let (address, reason) = self.wrong_peers.swap_remove(at);
                 Err(Error::Unreachable { address, reason })
             }
             _ => Ok(self),
@@ -229,18 +235,18 @@ impl Survey {
         let (answered, refused) = (count_members(&self.answered), count_members(&self.refused));
         self.is_shut_out = refused > 0 && !is_decisive(answered, last_known, answered + refused);
         self.has_silence |= self.is_shut_out
-            || self.wrong_peer.is_some()
+            || !self.wrong_peers.is_empty()
             || last_known.members().any(|member| self.redirected.contains(&member.address));
     }
 
     /// A cluster that does not share this key or this build has not said that it has no guest.
-    pub fn of_this_cluster(self) -> Result<Self, Error> {
-        match self {
-            Self { best: None, wrong_peer: Some((address, reason)), .. } => {
-                Err(Error::Unreachable { address, reason })
-            }
-            survey => survey.understood(&Roster::default()),
+    pub fn of_this_cluster(mut self) -> Result<Self, Error> {
+        if self.best.is_none()
+            && let Some((address, reason)) = self.wrong_peers.pop()
+        {
+            return Err(Error::Unreachable { address, reason });
         }
+        self.understood(&Roster::default())
     }
 
     /// Whether the guest has a client, if the node with the devices has answered.
@@ -348,7 +354,7 @@ impl Survey {
         match &error {
             _ if error.is_nobody_there() => self.handle_refusal(address),
             CallError::Connect(ConnectionError::WrongKey | ConnectionError::WrongVersion { .. }) => {
-                self.wrong_peer = Some((address, error));
+                self.wrong_peers.push((address, error));
             }
             CallError::Refused(why) => (self.hung, self.has_silence) = (Some((address, why.clone())), true),
             _ => self.has_silence = true,
@@ -504,6 +510,22 @@ mod tests {
         let next = roster(2, &[2, 3]);
         assert_eq!(verdict(&[(2, GuestState::Recovering)], &next), GuestState::Recovering);
         assert_eq!(verdict(&[(1, GuestState::Running)], &next), GuestState::Frozen);
+    }
+
+    #[test]
+    fn another_protocol_is_an_error_at_a_member_and_silence_elsewhere() {
+        let ask = |others: &[u32], last_known: &Roster| {
+            let mut survey = Survey::default();
+            for &id in others {
+                let error = ConnectionError::WrongVersion { ours: 2, theirs: 1 };
+                survey.handle_failure(member(id).address, CallError::Connect(error));
+            }
+            survey.understood(last_known)
+        };
+        let members = roster(2, &[1, 2, 3]);
+        assert!(ask(&[4], &members).is_ok_and(|survey| survey.has_silence));
+        assert!(ask(&[3, 4], &members).is_err() && ask(&[4, 3], &members).is_err());
+        assert!(ask(&[4], &Roster::default()).is_err());
     }
 
     #[test]
