@@ -2,10 +2,12 @@
 
 **Found by** a separate review of upgrades.
 
-**How it shows.** `CHANGELOG.md` says to give `resume` the same file, or to pass `--new-stdin`. The same file is refused. With `--new-stdin`, the job gets the start of the file twice: it read 16,787,134 bytes for 10,888,894, with status 0.
+**How it showed.** `CHANGELOG.md` says to give `resume` the same file, or to pass `--new-stdin`. The same file is refused. With `--new-stdin`, the job gets the start of the file twice: it read 16,787,134 bytes for 10,888,894, with status 0.
 
 **Cause.** Format version 1 has no record of the source, so `stdin::check` refuses any once a byte has been taken. Neither the refusal nor the upgrade step says that the file must then be cut.
 
-**Still open.** Give `--new-stdin` only the rest of the file, by `tail -c`. The refusal could say so.
+**Fix.** Nothing shows that the file is the same, so it is still refused. The refusal now gives the `tail -c` that leaves the rest, and the upgrade step says so.
 
-**Test.** `tests/defects/released/released-stdin-is-refused`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `tests/defects/released/released-stdin-is-refused`, and `refusal_of_a_stdin_with_no_record_says_where_the_rest_begins`.

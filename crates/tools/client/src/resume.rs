@@ -62,7 +62,8 @@ pub fn resume(
         check_destinations(state, &run)?;
         if run.has_job && !run.detached {
             check_for_copy(state)?;
-            stdin::check(state, &Job::resume(&state.streams().join("job"))?, other_stdin)?;
+            stdin::check(state, &Job::resume(&state.streams().join("job"))?, other_stdin)
+                .map_err(|error| advise_on_stdin(&run, error))?;
         }
         let _disk = run.disk.as_deref().map(claim_disk).transpose()?;
         check_generation(&run, snapshot.last_view)?;
@@ -77,6 +78,19 @@ pub fn resume(
     }
     drop(lock);
     attach(state, other_stdin)
+}
+
+/// Format version 1 has no record of a job's stdin, so even the same file is refused, and only the user can give its rest.
+fn advise_on_stdin(run: &Run, error: Error) -> Error {
+    match error {
+        Error::OtherStdin { taken, .. } if !run.is_witnessed && run.version != VERSION => {
+            let cut = format!("tail -c +{} FILE", taken + 1);
+            let advice =
+                format!("leave out the first {taken} bytes of the job's input, as `{cut}` does, and ");
+            Error::OtherStdin { taken, advice }
+        }
+        error => error,
+    }
 }
 
 /// A run writes to the paths that it was begun with. If their folder has been moved, the user would look for the files there.

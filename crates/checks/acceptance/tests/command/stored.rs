@@ -98,3 +98,18 @@ fn only_force_cuts_the_power_of_another_builds_job() {
     assert_eq!(sandbox.status()["state"], "running");
     succeed(&sandbox, sandbox.spanvm("stop").arg("--force"));
 }
+
+#[test]
+fn refusal_of_a_stdin_with_no_record_says_where_the_rest_begins() {
+    let sandbox = Sandbox::new();
+    let mut run = start(&sandbox, "--nodes 3 --cpus 1 --memory 128M", "echo ready; cat");
+    run.send(b"first\n");
+    run.wait_for("first\n", LIMIT);
+    suspend(&sandbox, run);
+    let mut run: serde_json::Value = serde_json::from_str(&read(&sandbox, "state/run.json")).unwrap();
+    (run["version"], run["is_witnessed"]) =
+        ((*spanvm_transport::RESUMABLE_VERSIONS.start()).into(), false.into());
+    fs::write(sandbox.path("state/run.json"), run.to_string()).unwrap();
+    fs::remove_file(sandbox.path("state/streams/stdin.json")).unwrap();
+    refused(&sandbox, &mut sandbox.spanvm("resume"), "`tail -c +7 FILE`");
+}
