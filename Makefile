@@ -120,6 +120,18 @@ test-services: programs linux
 	@scripts/install-packages tests/defects/services/packages.txt
 	$(AS_ROOT) tests/defects/run services
 
+# Apart from the other tests, because it builds format versions 1 and 2 from the repository's history.
+test-released: programs linux build/released/a5f9634/built build/released/f15e914/built
+	$(AS_ROOT) env RELEASED=build/released/a5f9634 PREVIOUS=build/released/f15e914 tests/defects/run released
+
+build/released/%/built: | packages
+	mkdir -p $(@D)
+	git archive --output $(@D).tar $*
+	tar -xf $(@D).tar -C $(@D) && rm $(@D).tar
+	cd $(@D) && cargo build --release --locked -p spanvm-cli --target-dir target
+	$(MAKE) -C $(@D) linux
+	touch $@
+
 # Apart from the other tests, because the largest models of recovery take minutes and gigabytes.
 test-models: packages
 	cargo test --locked -p spanvm-sim --test exhaustive -- --ignored recovery::
@@ -151,5 +163,5 @@ protocol: packages
 clean:
 	rm -rf build target fuzz/target
 
-.PHONY: all programs guests packages qemu fuzzers toy linux pooled tools assemblers sysroot stock-linux planted lint check audit test test-gigabytes test-tools test-services test-models promises prove-promises demo install deb protocol clean
+.PHONY: all programs guests packages qemu fuzzers toy linux pooled tools assemblers sysroot stock-linux planted lint check audit test test-gigabytes test-tools test-services test-released test-models promises prove-promises demo install deb protocol clean
 .DELETE_ON_ERROR:

@@ -10,4 +10,4 @@
 
 **Cost.** None. Without the state folder, or with `--stale`, such a disk is still not called whole.
 
-**Test.** `tests/defects/stored/released-kept-disk-is-called-unclean`, and `root_disk_with_no_journal_is_whole_once_the_guest_has_told_of_its_results`.
+**Test.** `tests/defects/released/released-kept-disk-is-called-unclean`, and `root_disk_with_no_journal_is_whole_once_the_guest_has_told_of_its_results`.

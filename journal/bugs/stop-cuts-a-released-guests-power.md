@@ -10,4 +10,4 @@
 
 **Cost.** Ending such a job takes its own build, or `--force`.
 
-**Test.** `tests/defects/stored/stop-cuts-a-released-guests-power`, and `only_force_cuts_the_power_of_another_builds_job`.
+**Test.** `tests/defects/released/stop-cuts-a-released-guests-power`, and `only_force_cuts_the_power_of_another_builds_job`.
