@@ -65,9 +65,8 @@ fn two_parities_hold_with_few_frames() {
 
 /// See journal/bugs/second-eviction-stops-the-log.md.
 #[test]
-#[should_panic(expected = "SecondParity")]
-fn expected_failure_guest_goes_on_after_two_evictions_in_turn() {
-    run_all(32..33, Faults::SecondParity, Frames::Few);
+fn guest_goes_on_after_two_evictions_in_turn() {
+    assert_eq!(run_all(32..33, Faults::SecondParity, Frames::Few).frozen_for_good, 0);
 }
 
 #[test]
@@ -91,13 +90,12 @@ fn guest_survives_as_many_losses_as_status_says() {
 
 #[test]
 fn guest_survives_as_many_losses_as_status_says_with_the_second_parity_on_disk() {
-    lose_what_is_promised(Frames::FickleLogs);
+    assert_eq!(lose_what_is_promised(Frames::FickleLogs).frozen_for_good, 0);
 }
 
 /// See journal/bugs/parity-given-up-beside-a-loss.md.
 #[test]
-#[should_panic(expected = "frozen for good")]
-fn expected_failure_no_parity_is_given_up_between_a_loss_and_its_failover() {
+fn no_parity_is_given_up_between_a_loss_and_its_failover() {
     for seed in 0..400 {
         assert_eq!(
             run_all(seed..seed + 1, Faults::Promised, Frames::FickleLogs).frozen_for_good,

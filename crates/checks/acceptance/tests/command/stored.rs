@@ -111,5 +111,5 @@ fn refusal_of_a_stdin_with_no_record_says_where_the_rest_begins() {
         ((*spanvm_transport::RESUMABLE_VERSIONS.start()).into(), false.into());
     fs::write(sandbox.path("state/run.json"), run.to_string()).unwrap();
     fs::remove_file(sandbox.path("state/streams/stdin.json")).unwrap();
-    refused(&sandbox, &mut sandbox.spanvm("resume"), "`tail -c +7 FILE`");
+    refused(&sandbox, &mut crate::spanvm("resume --state state"), "`tail -c +7`");
 }
