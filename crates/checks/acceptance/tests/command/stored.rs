@@ -106,10 +106,7 @@ fn refusal_of_a_stdin_with_no_record_says_where_the_rest_begins() {
     run.send(b"first\n");
     run.wait_for("first\n", LIMIT);
     suspend(&sandbox, run);
-    let mut run: serde_json::Value = serde_json::from_str(&read(&sandbox, "state/run.json")).unwrap();
-    (run["version"], run["is_witnessed"]) =
-        ((*spanvm_transport::RESUMABLE_VERSIONS.start()).into(), false.into());
-    fs::write(sandbox.path("state/run.json"), run.to_string()).unwrap();
-    fs::remove_file(sandbox.path("state/streams/stdin.json")).unwrap();
+    // Format version 1 has none of these.
+    on_host(&sandbox, "rm state/streams/stdin*");
     refused(&sandbox, &mut crate::spanvm("resume --state state"), "`tail -c +7`");
 }
