@@ -10,4 +10,4 @@
 
 **Cost.** One step by hand.
 
-**Test.** `tests/defects/released/released-stdin-is-refused`.
+**Test.** `tests/defects/released/released-stdin-is-refused`, and `refusal_of_a_stdin_with_no_record_says_where_the_rest_begins`.

@@ -98,3 +98,15 @@ fn only_force_cuts_the_power_of_another_builds_job() {
     assert_eq!(sandbox.status()["state"], "running");
     succeed(&sandbox, sandbox.spanvm("stop").arg("--force"));
 }
+
+#[test]
+fn refusal_of_a_stdin_with_no_record_says_where_the_rest_begins() {
+    let sandbox = Sandbox::new();
+    let mut run = start(&sandbox, "--nodes 3 --cpus 1 --memory 128M", "echo ready; cat");
+    run.send(b"first\n");
+    run.wait_for("first\n", LIMIT);
+    suspend(&sandbox, run);
+    // Format version 1 has none of these.
+    on_host(&sandbox, "rm state/streams/stdin*");
+    refused(&sandbox, &mut crate::spanvm("resume --state state"), "`tail -c +7`");
+}
