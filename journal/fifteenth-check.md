@@ -10,7 +10,7 @@
 | Upgrades from a5f9634 and f15e914 | 50 | 8 | |
 | The fixes to containers | 10 | 8 | 6 |
 | The fixes to pipes and signals | 13 | 10 | 7 |
-PAIRROW
+| The fixes to pairs and room. One find lost a guest. | 20 | 4 | 1 |
 
 A review of the changed tests found the earlier changes as strict as what they replaced, but for [`open-when-starved`](bugs/starved-cores.md), which stays.
 Of its seven other objections, these stay: `returning-third-stops-the-guest` no longer has full folders, `stdout-on-two-nodes` allows 60 s for `evict` and a new node, and the simulator's operator gives a pair a node along with room.

@@ -7,6 +7,6 @@ So `--disk` was not written back, and the run ended with 125. The replicas stay 
 
 **Cause.** From reading: only the present life follows the folder. The next one starts from `--state` as it was given, and confinement does not let it make that path.
 
-**Fix.** None was tried. The present name could be handed on to the next life.
+**Fix.** None was tried. What the next life starts from is sealed as this one begins, so the name would have to go through the pipe that carries the key.
 
 **Test.** `tests/defects/stored/renamed-node-exits-with-the-disk`, an expected failure.

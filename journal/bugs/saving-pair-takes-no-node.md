@@ -1,6 +1,6 @@
 # A pair that loses a member in a suspension takes no new node
 
-**This bug is open.** It was found by a separate review of the fixes to pairs and room.
+**Who found it.** It was found by a separate review of the fixes to pairs and room.
 
 **How it showed.** One of two nodes died while they saved the guest. `evict` exited with 0, and `status` said to add a node, but a new node stayed idle.
 The guest could neither run nor be saved, although `survives` had been 1. It breaks P4 and [the rule for a pair](../pairs.md). SIGTERM to either member begins such a suspension too.
@@ -8,6 +8,8 @@ The guest could neither run nor be saved, although `survives` had been 1. It bre
 **Cause.** From reading: `Ledger::abandon` leaves the suspension at `Saving`, and every later step of it is void. `lookout::takes_joiners` is false in that state, so nobody applies.
 Only the failover would put it back to `Asked`, and that needs an applicant.
 
-**Fix.** None was tried.
+**Fix.** Giving up the other member puts the suspension back, as a failover does. Nor does the survivor leave when a new node takes the other's address meanwhile.
 
-**Test.** `tests/defects/cluster/saving-pair-takes-no-node`, an expected failure.
+**Cost.** None.
+
+**Test.** `tests/defects/cluster/saving-pair-takes-no-node`, and `saving-pair-outlasts-a-restart` beside it.

@@ -8,6 +8,6 @@ before [the gate applied to pairs](stdout-on-two-nodes.md). `status` asks for a 
 
 **Cause.** From the logs and from reading: a snapshot frees its room once it is spent, and `spending.rs` asks for that only when the gate has released output or a write. The gate waits for that room.
 
-**Fix.** None was tried.
+**Fix.** None was built. The snapshot could be spent as soon as room is awaited. But it is all that protects this guest, and the mirror might not fit even then. So the wait stays, as the safer of the two.
 
 **Test.** `tests/defects/protection/snapshot-silences-a-resumed-pair`, an expected failure.

@@ -180,7 +180,7 @@ impl Membership {
     fn describe_output(&self, state: State) -> Option<String> {
         let ledger = self.ledger().filter(|_| state == State::Running)?;
         (ledger.gate() != Gate::Open)
-            .then(|| "Output waits, since one more loss would take the state behind it. After five seconds, so does the guest.".into())
+            .then(|| "Output waits, since one more loss would take the state behind it. After five seconds without room, so does the guest.".into())
     }
 
     /// A sentence for each of the first few.

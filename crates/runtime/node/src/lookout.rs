@@ -156,7 +156,8 @@ impl Lookout<'_> {
         let (count, replaced) =
             (members().count(), members().filter(|it| self.replaced.contains(&it.id)).count());
         // Any other member that is silent may come back, so only the replaced ones count against the guest.
-        let may_go_on = ours.awaited.is_empty() || ours.roster.may_lose_two && replaced <= 2;
+        let may_go_on =
+            ours.awaited.is_empty() || ours.outlivable.is_some() || ours.roster.may_lose_two && replaced <= 2;
         is_beyond_hope(count, replaced, matches!(ours.suspension, Suspension::Saving(_)) && !may_go_on)
     }
 

@@ -31,6 +31,8 @@ impl Ledger {
             return self.evict(&[node], &[], changes);
         }
         self.commits.exposed = true;
+        // No node joins a guest that is being saved.
+        self.snapshots.save_later();
         self.record(format!("node {node} is gone for good, so the guest waits for a new node"));
         self.depart(node, Departure::Evicted, changes);
     }

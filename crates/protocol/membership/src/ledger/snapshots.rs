@@ -12,6 +12,15 @@ pub(crate) struct Snapshots {
     pub last: Option<LastSnapshot>,
 }
 
+impl Snapshots {
+    /// A member is lost, so a suspension that is under way begins anew after the repair.
+    pub(super) fn save_later(&mut self) {
+        if let Suspension::Saving(_) = self.suspension {
+            self.suspension = Suspension::Asked;
+        }
+    }
+}
+
 impl Ledger {
     pub(super) fn enter_held_view(&mut self, changes: &mut Vec<Change>) {
         self.snapshots.suspension = Suspension::Saving(ids(&self.view.members).into_iter().collect());

@@ -89,9 +89,7 @@ impl Ledger {
         self.planner.is_cramped |= view.shape.tolerance.losses() > 1 && !view.has_second_parity();
         (self.commits.exposed, self.replicas.is_refilling, self.commits.failovers) =
             (true, true, self.commits.failovers + evicted.len() as u32);
-        if let Suspension::Saving(_) = self.snapshots.suspension {
-            self.snapshots.suspension = Suspension::Asked;
-        }
+        self.snapshots.save_later();
         self.enter(view, changes);
         evicted.iter().for_each(|member| self.depart(member.id, Departure::Evicted, changes));
     }
