@@ -9,7 +9,7 @@
 **Fix.** A thread of the runner follows the guest's mounts, and sets a flag on each inode of the root disk that one covers. It clears the flag when the mount goes. `salvage` reports such an inode, and follows no path through it.
 A list of paths would need room on a disk that may be full, and would miss a move. A mode would show after the `umount`.
 
-The mounts of a COMMAND in a container are marked only at its end, when the guest takes them over.
+The mounts of a COMMAND in a container are [followed too](cut-container-empties-a-mounted-folder.md).
 
 **Cost.** One commit of the root disk's journal for each mount and unmount on it. Shares and the system's own mounts need none.
 

@@ -3,6 +3,7 @@
 // QEMU maps a program's whole stack as it starts, and drops any change of that limit. So four of its system calls come through here.
 // It has no C library, and works at any address.
 
+#include <elf.h>
 #include <stdbool.h>
 #include <stddef.h>
 #include <sys/mman.h>
@@ -118,6 +119,19 @@ static long *find_registers(int process) {
     return NULL;
 }
 
+// What the program's headers ask for. The auxiliary vector names them, below the strings at the top of its stack.
+static long stack_rights(void) {
+    long *lowest = (long *)(state.bottom + PAGE_BYTES), *word = (long *)((char *)lowest + state.bytes) - 6;
+    while (word >= lowest && !(word[0] == AT_PHDR && word[2] == AT_PHENT && word[3] == sizeof(Elf64_Phdr) && word[4] == AT_PHNUM))
+        word--;
+    for (long i = 0; word >= lowest && i < word[5]; i++) {
+        const Elf64_Phdr *header = (const Elf64_Phdr *)word[1] + i;
+        if (header->p_type == PT_GNU_STACK && header->p_flags & PF_X)
+            return PROT_READ | PROT_WRITE | PROT_EXEC;
+    }
+    return PROT_READ | PROT_WRITE;
+}
+
 // QEMU must learn of the new pages, or it would refuse them as a system call's buffer. So the program makes its call again, as an mprotect.
 static long grow_stack(long *registers) {
     long wanted = least(limit(RLIMIT_STACK) & -PAGE_BYTES, largest_stack_bytes());
@@ -130,7 +144,7 @@ static long grow_stack(long *registers) {
     }
     state.bottom -= more, state.bytes = wanted;
     state.rdi = registers[RDI], state.rsi = registers[RSI], state.rdx = registers[RDX];
-    registers[RAX] = X86_MPROTECT, registers[RDI] = state.bottom, registers[RSI] = more + PAGE_BYTES, registers[RDX] = PROT_READ | PROT_WRITE;
+    registers[RAX] = X86_MPROTECT, registers[RDI] = state.bottom, registers[RSI] = more + PAGE_BYTES, registers[RDX] = stack_rights();
     return -QEMUS_ERESTARTSYS;
 }
 

@@ -22,6 +22,9 @@
 #define ROOT CONTAINERS "/command-root"
 #define MOUNTS CONTAINERS "/command-mounts"
 
+// What a visit fetches. NULL in process 1.
+static const char *fetched_path;
+
 // A full disk must not stop a command that enters no container.
 void note_command(void) {
     char number[16];
@@ -41,9 +44,8 @@ void hold_commands_mounts(int guests, const char *root) {
     if (find_command() != getpid() || access(MOUNTS, F_OK) == 0)
         return;
     int own = open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC);
-    require(setns(guests, CLONE_NEWNS) == 0 && mknod(MOUNTS, S_IFSOCK, 0) == 0 &&
-                mount(format("/proc/self/fd/%d", own), MOUNTS, NULL, MS_BIND, NULL) == 0 && setns(own, CLONE_NEWNS) == 0 &&
-                symlink(root, ROOT) == 0,
+    require(setns(guests, CLONE_NEWNS) == 0 && mknod(MOUNTS, S_IFSOCK, 0) == 0 && symlink(root, ROOT) == 0 &&
+                mount(format("/proc/self/fd/%d", own), MOUNTS, NULL, MS_BIND, NULL) == 0 && setns(own, CLONE_NEWNS) == 0,
             MOUNTS);
 }
 
@@ -59,7 +61,12 @@ bool is_same_file(const struct statx *one, const struct statx *other) {
 // A fetch may name any of the guest's paths, as in `spanvm cp /mnt`.
 static bool is_wanted(const char *path) {
     struct statx present;
-    return was_shown(path) || (getpid() != 1 && strcmp(path, "/") != 0 && look(AT_FDCWD, path, &present));
+    return was_shown(path) || (fetched_path && strcmp(path, "/") != 0 && look(AT_FDCWD, path, &present));
+}
+
+// Any other may find no place in the guest, which has a link where the container has its /lib.
+static bool is_needed(const char *path) {
+    return was_shown(path) || path_below(path, fetched_path);
 }
 
 // The runner still needs its own /dev and /proc. A mount that lies hidden under another has no path.
@@ -78,20 +85,25 @@ static void adopt(const char *path, int guests, int own, int root) {
         fail("find the command's mount at", path);
     // The mounts of a command that was joined are shared, and would pass on what is mounted on their copies.
     if (!is_same_file(&seen, &present) &&
-        (move_mount(tree, "", AT_FDCWD, path, MOVE_MOUNT_F_EMPTY_PATH) != 0 || mount(NULL, path, NULL, MS_REC | MS_PRIVATE, NULL) != 0))
+        (move_mount(tree, "", AT_FDCWD, path, MOVE_MOUNT_F_EMPTY_PATH) != 0 || mount(NULL, path, NULL, MS_REC | MS_PRIVATE, NULL) != 0) &&
+        is_needed(path))
         fail("keep the command's mount at", path);
     close(tree);
 }
 
-// It closes the command's namespace, and has a thread of its own, since it changes its root.
-static void *adopt_all(void *space) {
+// For a thread of its own. False if the command has removed its container.
+static bool enter_commands_root(int space) {
     char root_path[PATH_MAX] = "";
+    if (readlink(ROOT, root_path, sizeof root_path - 1) < 0 || unshare(CLONE_FS) != 0 || setns(space, CLONE_NEWNS) != 0)
+        fail("enter", MOUNTS);
+    return chroot(root_path) == 0;
+}
+
+// It closes the command's namespace.
+static void *adopt_all(void *space) {
     int guests = open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC), own = *(int *)space;
     int self = open("/proc/thread-self", O_PATH | O_CLOEXEC);
-    if (readlink(ROOT, root_path, sizeof root_path - 1) < 0 || unshare(CLONE_FS) != 0 || setns(own, CLONE_NEWNS) != 0)
-        fail("enter", MOUNTS);
-    // The command may have removed its container.
-    if (chroot(root_path) == 0) {
+    if (enter_commands_root(own)) {
         int root = open("/", O_PATH | O_CLOEXEC);
         FILE *mounts = fdopen(openat(self, "mounts", O_RDONLY | O_CLOEXEC), "r");
         for (struct mntent *mount; mounts && (mount = getmntent(mounts));)
@@ -117,6 +129,26 @@ static int open_commands_mounts(void) {
     return space;
 }
 
+// Replaces the namespace by its mountinfo.
+static void *open_list(void *fd) {
+    int guests = open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC), own = *(int *)fd;
+    int self = open("/proc/thread-self", O_PATH | O_CLOEXEC);
+    *(int *)fd = enter_commands_root(own) ? openat(self, "mountinfo", O_RDONLY | O_CLOEXEC) : -1;
+    setns(guests, CLONE_NEWNS);
+    close(own);
+    close(guests);
+    close(self);
+    return NULL;
+}
+
+// The mountinfo of a command that has entered a container, or -1. It keeps those mounts alive.
+int list_commands_mounts(void) {
+    int fd = open_commands_mounts();
+    if (fd >= 0)
+        pthread_join(start_thread(open_list, &fd), NULL);
+    return fd;
+}
+
 void adopt_commands_mounts(void) {
     int space = open_commands_mounts();
     if (space < 0)
@@ -128,7 +160,8 @@ void adopt_commands_mounts(void) {
 }
 
 // The same for a visit alone, while the command runs.
-void borrow_commands_mounts(void) {
+void borrow_commands_mounts(const char *fetched) {
+    fetched_path = fetched;
     int space = open_commands_mounts();
     if (space < 0)
         return;

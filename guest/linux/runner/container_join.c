@@ -7,10 +7,23 @@
 #include <sched.h>
 #include <stdlib.h>
 #include <sys/mount.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include "container.h"
+
+// Linux ignores the limit on locks. Every descendant inherits it, whatever becomes of its session, its parent or its variables.
+static const struct rlimit visitors_mark = {INT64_MAX, INT64_MAX};
+
+void mark_visitor(void) {
+    setrlimit(RLIMIT_LOCKS, &visitors_mark);
+}
+
+static bool is_visitor(pid_t process) {
+    struct rlimit locks;
+    return prlimit(process, RLIMIT_LOCKS, NULL, &locks) == 0 && locks.rlim_max == visitors_mark.rlim_max;
+}
 
 static bool is_mount_of(int folder, const char *root) {
     struct statx its, wanted;
@@ -18,17 +31,17 @@ static bool is_mount_of(int folder, const char *root) {
            its.stx_attributes & STATX_ATTR_MOUNT_ROOT;
 }
 
-// The job's earliest process that has this root, or zero. The job has the session of its command.
+// The job's earliest process that has this root, or zero.
 static pid_t find_jobs_process(const char *root) {
     glob_t processes;
-    pid_t command = find_command(), first = 0;
-    if (command == 0 || command == getsid(0))
+    pid_t first = 0;
+    if (!is_visitor(getpid()) || find_command() == 0)
         return 0;
     require(glob("/proc/[0-9]*", GLOB_NOSORT, NULL, &processes) == 0, "/proc");
     for (char **path = processes.gl_pathv; *path && !first; path++) {
         pid_t process = atoi(*path + sizeof "/proc");
         int its_root = open(format("%s/root", *path), O_PATH | O_CLOEXEC);
-        if (getsid(process) == command && is_mount_of(its_root, root))
+        if (!is_visitor(process) && is_mount_of(its_root, root))
             first = process;
         close(its_root);
     }

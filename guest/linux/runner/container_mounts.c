@@ -4,11 +4,14 @@
 
 #include <errno.h>
 #include <fcntl.h>
+#include <libgen.h>
+#include <linux/openat2.h>
 #include <mntent.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include "container.h"
@@ -100,13 +103,29 @@ static bool shows(const struct binding *binding) {
            wanted.st_ino == present.st_ino;
 }
 
-// What the job has at a binding's path stays.
-static void keep_missing_bindings(void) {
+// Whether the nearest folder above a path is neither the container's nor the guest's, whose root is `guests`.
+static bool is_on_jobs_mount(const char *path, int guests) {
+    struct statx root, present, original;
+    char *folder = strdupa(path);
+    do
+        folder = dirname(folder);
+    while (!look(AT_FDCWD, folder, &present) && folder[1]);
+    require(look(AT_FDCWD, "/", &root), "/");
+    struct open_how how = {.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_IN_ROOT};
+    int shown = syscall(SYS_openat2, guests, folder, &how, sizeof how);
+    bool is_guests = look(shown, "", &original) && is_same_file(&original, &present);
+    close(shown);
+    return present.stx_mnt_id != root.stx_mnt_id && !is_guests;
+}
+
+// What the job has mounted at a binding's path, or above it, stays.
+static void keep_missing_bindings(int guests) {
     size_t count = 0;
     for (const struct binding *binding = bindings; binding < bindings + binding_count; binding++) {
         struct statx wanted, present;
         require(look(binding->tree, "", &wanted), binding->path);
-        if (!look(AT_FDCWD, binding->path, &present) || !(is_same_file(&wanted, &present) || present.stx_attributes & STATX_ATTR_MOUNT_ROOT))
+        bool is_taken = look(AT_FDCWD, binding->path, &present) && (is_same_file(&wanted, &present) || present.stx_attributes & STATX_ATTR_MOUNT_ROOT);
+        if (!is_taken && !is_on_jobs_mount(binding->path, guests))
             bindings[count++] = *binding;
     }
     binding_count = count;
@@ -118,12 +137,12 @@ void enter_root(const char *root, const char *source, const char *start) {
     require(stat("/", &guests) == 0 && stat(root, &own) == 0, source);
     is_a_copy = strcmp(root, source) != 0 || own.st_dev == guests.st_dev;
     find_bindings(root, source, start);
-    int lock = lock_folder(root);
+    int lock = lock_folder(root), guests_root = open("/", O_PATH | O_CLOEXEC);
     mode_t mask = umask(0);
     bool has_joined = join_jobs_mounts(root);
     require((has_joined || mount(root, root, NULL, MS_BIND | MS_REC, NULL) == 0) && chroot(root) == 0, source);
     if (has_joined)
-        keep_missing_bindings();
+        keep_missing_bindings(guests_root);
     for (const struct binding *binding = bindings; binding < bindings + binding_count; binding++)
         if (!is_covered(binding))
             attach(binding);

@@ -118,6 +118,7 @@ static void run_job(void) {
     pthread_t obeying = start_thread(obey_host, NULL);
     int status = finish_command(&request, request.wants_results || has_data_disks);
 
+    settle_commands_marks();
     adopt_commands_mounts();
     mark_covered();
     hand_over(request.wants_results, status);

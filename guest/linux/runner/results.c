@@ -229,7 +229,7 @@ static bool is_in_doubt(const char *path) {
 void send_tree(const char *path) {
     struct stat top;
     if (getpid() != 1)
-        borrow_commands_mounts();
+        borrow_commands_mounts(path);
     char *end = realpath(path, NULL);
     if (!end || stat(end, &top) != 0)
         fail("read", path);

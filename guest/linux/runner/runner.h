@@ -118,6 +118,7 @@ void mount_share(uint64_t number, const char *path);
 // covered.c
 void begin_marking_covered(void);
 void mark_covered(void);
+void settle_commands_marks(void);
 
 // command.c
 pthread_t start_thread(void *(*run)(void *), void *argument);
@@ -149,7 +150,11 @@ int add_prologue(const char *path);
 // container_command.c
 void note_command(void);
 void adopt_commands_mounts(void);
-void borrow_commands_mounts(void);
+void borrow_commands_mounts(const char *fetched);
+int list_commands_mounts(void);
+
+// container_join.c
+void mark_visitor(void);
 
 // container.c
 _Noreturn void run_in_container(char **arguments);

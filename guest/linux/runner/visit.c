@@ -238,6 +238,7 @@ static int serve(enum stage stage) {
 void serve_visit(enum stage stage) {
     signal(SIGPIPE, SIG_IGN);
     use_socket(STDIN_FILENO);
+    mark_visitor();
     send_record((struct header){.kind = READY, .mode = VERSION, .number = stage}, "", "");
     int outcome = serve(stage);
     send_record((struct header){.kind = EXIT, .mode = outcome, .number = end_counting_input()}, "", "");

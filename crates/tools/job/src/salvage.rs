@@ -92,7 +92,9 @@ pub fn salvage(
 /// Only these two folders are sure to have been the same in every container. One that the user has `named` is the guest's.
 fn may_mean_a_containers_file(disk: &Ext4, path: &Path, named: Option<&[u8]>) -> bool {
     let tops = [b"job", b"tmp", named.unwrap_or_default()];
-    disk.find(ENTERED).is_ok() && disk.find_within(path.as_os_str().as_bytes(), &tops).is_err()
+    // The note may lie under a mount, or on the disk that was mounted.
+    let was_none_entered = disk.find(ENTERED).is_err_and(|it| it.kind() == io::ErrorKind::NotFound);
+    !was_none_entered && disk.find_within(path.as_os_str().as_bytes(), &tops).is_err()
 }
 
 fn is_mount_point(inode: &Inode) -> bool {
