@@ -52,7 +52,7 @@ static void set_mark(int fd, bool is_set) {
 // The system's mounts hold no work, and a share's mount point has a mark of its own.
 static void cover(const char *path, enum term term) {
     if (strcmp(path, "/") == 0 || path_below("/dev", path) || path_below("/proc", path) || path_below("/sys", path) ||
-        *(path_below(CONTAINERS, path) ?: ""))
+        path_below(CONTAINERS, path))
         return;
     struct open_how how = {.flags = O_RDONLY | O_NONBLOCK | O_CLOEXEC, .resolve = RESOLVE_IN_ROOT | RESOLVE_NO_SYMLINKS};
     struct stat file;

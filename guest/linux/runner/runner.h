@@ -19,8 +19,8 @@
 // Where open-container and emulate-x86-64 unpack.
 #define CONTAINERS "/run/containers"
 #define EMULATOR "/usr/lib/spanvm/x86-64"
-// What the commands in containers have been shown.
-#define ENTERED CONTAINERS "/entered"
+// What the commands in containers have been shown. It is in no folder that a job may clear or mount over.
+#define ENTERED "/.spanvm-entered"
 
 // How far the job has got. A guest with a shell on its console has no job.
 enum stage { NO_JOB, STAGING, RUNNING, ENDED };

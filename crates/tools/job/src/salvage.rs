@@ -25,8 +25,8 @@ const MOST_DEPTH: usize = 128;
 const MOST_UNREAD: usize = 100_000;
 /// The sticky bit and no rights, as in `guest/linux/runner/record.h`.
 const MOUNT_POINT_MODE: u32 = 0o1000;
-/// It exists once a command has entered a container, as in `guest/linux/runner/runner.h`.
-const ENTERED: &[u8] = b"/run/containers/entered";
+/// One exists once a command has entered a container: the first as in `guest/linux/runner/runner.h`, the second on older disks.
+const ENTERED: [&[u8]; 2] = [b"/.spanvm-entered", b"/run/containers/entered"];
 const IN_DOUBT: &str = "a link on the way to it may mean a container's file, and not the guest's";
 const SHARED: &str = "it was shared from the host, and is not on the disk";
 const LESSER: &str = "the disk has only a part of the file that it would replace, which is left as it is";
@@ -92,9 +92,8 @@ pub fn salvage(
 /// Only these two folders are sure to have been the same in every container. One that the user has `named` is the guest's.
 fn may_mean_a_containers_file(disk: &Ext4, path: &Path, named: Option<&[u8]>) -> bool {
     let tops = [b"job", b"tmp", named.unwrap_or_default()];
-    // The note may lie under a mount, or on the disk that was mounted.
-    let was_none_entered = disk.find(ENTERED).is_err_and(|it| it.kind() == io::ErrorKind::NotFound);
-    !was_none_entered && disk.find_within(path.as_os_str().as_bytes(), &tops).is_err()
+    ENTERED.iter().any(|it| disk.find(it).is_ok())
+        && disk.find_within(path.as_os_str().as_bytes(), &tops).is_err()
 }
 
 fn is_mount_point(inode: &Inode) -> bool {
