@@ -6,7 +6,7 @@
 
 **Cause.** `join_jobs_mounts` makes all of the mounts of the job shared, for good. Linux moves no mount out of a shared one.
 
-**Why it stays.** Linux passes on a new mount only from a shared parent, and moves one only from a parent that is not shared. Each way out gives a wrong result with status 0, where this bug gives an error:
+**Why it stays.** Linux passes on a new mount only from a shared parent, and moves one only from a parent that is not shared. None of these was built. Each would allow a wrong result with status 0, where this bug gives an error:
 
 | Option | |
 |---|---|
