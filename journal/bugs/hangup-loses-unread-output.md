@@ -6,11 +6,16 @@
 
 **Cause.** Bytes count as delivered once they are in the pipe, and the guest then forgets them. They go with the pipe.
 
-**Fix.** A client that leaves its job waits up to 2 s for a pipe to be emptied. If the reader dies instead, it reads the rest back into the state folder, and the next client passes that on first (`outlet/unread.rs`). The stream is in doubt during both steps.
+**Fix.** A client that leaves its job waits up to 2 s for a pipe to be emptied. If the reader dies instead, it records how many bytes are left, and where they end (`outlet/unread.rs`).
+Every later client says so and passes on the rest, and a status of 0 becomes 125. A single refusal would have let the next try end with 0.
+A detached job keeps its logs, which are whole. There, a reader that quits with no signal to the client is no loss.
+
+**What failed.** 21777fc6 read those bytes back for the next client. A pipe may hold another stream's or another job's bytes, and the saved ones had no offsets.
+That gave five bugs, such as [a repeat](full-disk-repeats-unread-output.md) and [another job's lines](hangup-gives-one-job-anothers-output.md). The commit "Record a dead reader's unread bytes as lost, and take none back" removed it.
 Holding back the acknowledgment would need a count of our own bytes in the pipe, which others may write to.
 
-**Cost.** A client behind a reader that takes nothing leaves 2 s later.
+**Cost.** Those bytes are lost, but for a detached job. In a shared pipe they may be another writer's, and the status is 125 all the same. A client behind a reader that takes nothing leaves 2 s later.
 
 **Test.** `tests/defects/results/hangup-loses-unread-output`.
 
-**Left.** What a reader had read and not written dies with it. So do the pipe's bytes if the client is killed too, or if the reader dies over 2 s later.
+**Left.** What a reader had read and not written dies with it. The pipe's bytes are lost with no record if the client is killed too, or if the reader dies over 2 s later.

@@ -2,10 +2,10 @@
 
 **Found by** a separate review of the fixes to pipes and signals.
 
-**How it shows.** `attach` writes what a hangup saved to a slow pipe that is partly full. Neither a hangup nor two SIGTERMs end it.
+**How it showed.** `attach` writes what a hangup saved to a slow pipe that is partly full. Neither a hangup nor two SIGTERMs end it.
 
 **Cause.** From reading: `open_outlets` writes those bytes on the thread that is to heed the signals, before it begins to.
 
-**Still open.** The stream's own thread could write them.
+**Fix.** No bytes are taken back from a pipe any more. Their loss is [recorded and told](hangup-loses-unread-output.md), which has the cost.
 
-**Test.** `tests/defects/results/unread-output-deafens-attach`, which is expected to fail.
+**Test.** `tests/defects/results/unread-output-deafens-attach`.

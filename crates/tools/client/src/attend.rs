@@ -291,8 +291,9 @@ impl Client {
         streams.give_back_stdin().unwrap_or_else(say);
         let shortfall = streams.shortfall().inspect(|shortfall| say(shortfall));
         let summary = summary::give(&self.state, run);
+        let has_gap = crate::streams::tell_of_unread(|name| crate::streams::outlet_record(&self.state, name));
         // Whoever attaches to a detached job learns only what is on record.
-        let status = if summary.is_err() && status == 0 { ending::OWN_ERROR } else { status };
+        let status = if (summary.is_err() || has_gap) && status == 0 { ending::OWN_ERROR } else { status };
         if run.has_job && status == 0 && shortfall.is_none() {
             // If this cannot be saved, the root disk is kept although it need not be.
             let _ = self.state.set_holds_results(false);

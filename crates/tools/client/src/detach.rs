@@ -5,6 +5,7 @@
 
 use std::env;
 use std::fs::File;
+use std::io::ErrorKind;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 use std::process::Command;
@@ -20,13 +21,13 @@ use crate::attend::become_client;
 use crate::logs::Tail;
 use crate::outlet::{Kind, Outlet, leave_pipes};
 use crate::shutdown::HeldSignal;
-use crate::signals::heed_signals;
+use crate::signals::{heard, heed_signals};
 use crate::state::{Run, Stage};
 use crate::stop::StopRequest;
 use crate::stopping::{Insistence, signal_status};
-use crate::streams::{check_for_copy, open_outlets};
+use crate::streams::{check_for_copy, open_outlets, tell_of_unread};
 use crate::suspend::SUSPENDED;
-use crate::{Error, OWN_ERROR, OtherStdin, StateFolder};
+use crate::{Error, OWN_ERROR, OtherStdin, StateFolder, say};
 
 const INTERVAL: Duration = Duration::from_millis(50);
 /// How long the client that began the run may take to exit.
@@ -73,6 +74,10 @@ fn release_marker(state: &StateFolder) -> PathBuf {
 
 pub(crate) fn has_background_client(state: &StateFolder) -> bool {
     folder::is_locked(&lock_path(state))
+}
+
+fn shown_record(state: &StateFolder, stream: &str) -> PathBuf {
+    state.streams().join(format!("{stream}.shown"))
 }
 
 fn lock_path(state: &StateFolder) -> PathBuf {
@@ -122,7 +127,7 @@ pub(crate) fn attach(state: &StateFolder) -> Result<u8, Error> {
         _ => start_background_client(state)?,
     }
     check_for_copy(state)?;
-    let outlets = open_outlets(state, Kind::Job, |name| state.streams().join(format!("{name}.shown")))?;
+    let outlets = open_outlets(state, Kind::Job, |name| shown_record(state, name))?;
     let follow = |(name, outlet): (_, Outlet)| Ok((Tail::follow(state, name, outlet.offset())?, outlet));
     let outputs = STREAMS.into_iter().zip(outlets).map(follow).collect::<Result<Vec<_>, Error>>()?;
     let ((done, outcome), followed) = (mpsc::channel(), state.clone());
@@ -145,7 +150,10 @@ pub(crate) fn attach(state: &StateFolder) -> Result<u8, Error> {
         }
         if let Ok(passed) = outcome.recv_timeout(INTERVAL) {
             let status = passed.and_then(|()| exit_status(state));
-            if !matches!(status, Ok(status) if status != SUSPENDED) {
+            // A reader that quits by itself, as `less` does, has not wanted the rest of its pipe. The logs still have that.
+            let has_quit = heard().next().is_none()
+                && matches!(&status, Err(Error::Host { reason, .. }) if reason.kind() == ErrorKind::BrokenPipe);
+            if !has_quit && !matches!(status, Ok(status) if status != SUSPENDED) {
                 leave_pipes();
             }
             return status;
@@ -173,6 +181,10 @@ fn pass_on_logs(state: &StateFolder, mut outputs: Vec<(Tail, Outlet)>) -> Result
 fn exit_status(state: &StateFolder) -> Result<u8, Error> {
     let run = state.run()?;
     match run.stage {
+        Stage::Ended if tell_of_unread(|name| shown_record(state, name)) => {
+            say(format_args!("`spanvm logs --state {}` has all of the output", state.path().display()));
+            Ok(run.exit_status.filter(|&status| status != 0).unwrap_or(OWN_ERROR))
+        }
         Stage::Ended => {
             release_logs(state);
             Ok(run.exit_status.unwrap_or(OWN_ERROR))

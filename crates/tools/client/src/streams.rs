@@ -29,7 +29,7 @@ use crate::console::Console;
 use crate::doorbell::Doorbell;
 use crate::kernel_log::KernelWatch;
 use crate::notice::{Notice, Notifier};
-use crate::outlet::{Kind, Outlet, sync_folder_of};
+use crate::outlet::{Kind, Outlet, sync_folder_of, unread};
 use crate::pipe_end::Writer;
 use crate::stdin::{self, OtherStdin, Stdin};
 use crate::steps::Steps;
@@ -502,10 +502,12 @@ pub(crate) fn open_outlets(
     if kind == Kind::Job {
         for (name, outlet) in detach::STREAMS.into_iter().zip(&outlets) {
             outlet.count_in(open_steps(state, &record(name))?);
-            outlet.pass_unread(&record(name)).map_err(&failed)?;
         }
     }
     outlets.iter().for_each(Outlet::keep_until_exit);
+    if kind == Kind::Job {
+        tell_of_unread(&record);
+    }
     if is_in_doubt {
         say(format_args!(
             "the state folder may be an old copy, and knows of {} bytes of stdout",
@@ -513,6 +515,11 @@ pub(crate) fn open_outlets(
         ));
     }
     Ok(outlets)
+}
+
+/// Tells of the output that has died in the pipes of earlier clients, and returns whether there is any.
+pub(crate) fn tell_of_unread(record: impl Fn(&str) -> PathBuf) -> bool {
+    detach::STREAMS.map(|name| unread::tell(&record(name))).contains(&true)
 }
 
 fn open_steps(state: &StateFolder, record: &Path) -> Result<Steps, Error> {

@@ -89,15 +89,16 @@ fn write_backlog() {
     BACKLOG_EMPTIED.notify_all();
 }
 
-/// For a client that leaves its job to another. It writes to no pipe after this, and [saves](super::unread) what a dead reader has left.
+/// For a client that leaves its job to another. It writes to no pipe after this, and [records](super::unread) what a dead reader has left.
 pub(crate) fn leave_pipes() {
     let deadline = Instant::now() + SHUTDOWN_SKEW;
     let pipes = PIPES.lock().clone();
     // A write that waits ends when its reader does.
     for pipe in pipes.iter().filter_map(|pipe| pipe.try_lock_until(deadline)) {
-        let saved = pipe.save_unread(deadline).and(Pipe::leave(pipe));
-        saved
-            .unwrap_or_else(|error| say(Error::host("save the output that its reader has not taken")(error)));
+        let noted = pipe.note_unread(deadline).and(Pipe::leave(pipe));
+        noted.unwrap_or_else(|error| {
+            say(Error::host("record the output that its reader has not taken")(error))
+        });
     }
 }
 

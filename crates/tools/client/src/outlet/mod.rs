@@ -12,7 +12,7 @@ mod pipe;
 mod replay;
 pub mod rule;
 mod takeover;
-mod unread;
+pub(crate) mod unread;
 mod version1;
 
 use std::collections::HashMap;
@@ -120,14 +120,6 @@ impl Outlet {
             Target::File { file, .. } => file.lock().steps = Some(steps),
             Target::Pipe(pipe) => pipe.lock().steps = Some(steps),
         }
-    }
-
-    /// Passes on what the last client [took back](unread) from its pipe.
-    pub(crate) fn pass_unread(&self, record: &Path) -> io::Result<()> {
-        unread::pass_on(record, |mut bytes| match &self.0 {
-            Target::File { file, .. } => file.lock().append_all(&mut bytes, true),
-            Target::Pipe(pipe) => pipe.lock().pass_uncounted(bytes),
-        })
     }
 
     /// Has a file stay open for spanvm's own messages, until [`stop_writing`] closes it.

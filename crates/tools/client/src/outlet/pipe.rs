@@ -32,6 +32,7 @@ const ANY_BOOT: u64 = u64::MAX;
 pub(super) struct Pipe {
     target: File,
     mapping: MmapMut,
+    first_offset: u64,
     takes_sendfile: bool,
     is_terminal: bool,
     record: PathBuf,
@@ -64,6 +65,7 @@ impl Pipe {
             can_be_refused: kind == Kind::Job && !target.metadata()?.file_type().is_char_device(),
             target,
             mapping,
+            first_offset: offset,
             takes_sendfile: true,
             steps: None,
         })
@@ -83,16 +85,16 @@ impl Pipe {
         }
     }
 
-    pub fn pass_uncounted(&mut self, bytes: &[u8]) -> io::Result<()> {
-        let mut passed = 0;
-        while let rest @ [_, ..] = &bytes[passed as usize..] {
-            write(&self.target, rest, &mut passed, &mut self.takes_sendfile)?;
+    /// Records the loss of what a dead reader has left, as far as that can be this client's part of the stream.
+    pub fn note_unread(&self, deadline: Instant) -> io::Result<()> {
+        let written = self.offset() - self.first_offset;
+        if !self.can_be_refused || written == 0 {
+            return Ok(());
         }
-        Ok(())
-    }
-
-    pub fn save_unread(&self, deadline: Instant) -> io::Result<()> {
-        if self.can_be_refused { unread::save(&self.target, &self.record, deadline) } else { Ok(()) }
+        match unread::count(&self.target, deadline)? {
+            0 => Ok(()),
+            bytes => unread::note(&self.record, bytes.min(written), self.offset()),
+        }
     }
 
     /// Syncs the record, which therefore holds after a loss of power, and on another machine.
