@@ -2,10 +2,10 @@
 
 **Found by** a separate review of the fixes to pipes and signals.
 
-**How it shows.** In a container, Ctrl-C ends COMMAND, and the client then dies of SIGSEGV, with 139. With f15e914 the status was 130.
+**How it showed.** In a container, Ctrl-C ends COMMAND, and the client then dies of SIGSEGV, with 139. With f15e914 the status was 130.
 
 **Cause.** From reading: Linux drops the SIGINT that `signals::exit` raises in process 1. `emulate_default_handler` then calls `abort`, whose signal is dropped too, and which ends in a fault.
 
-**Still open.** Give the container an init. The client could exit with 130 if it outlives its signal.
+**Fix.** Process 1 raises no signal, and exits with 130. It costs nothing.
 
-**Test.** `tests/defects/results/interrupt-crashes-process-one`, which is expected to fail.
+**Test.** `tests/defects/results/interrupt-crashes-process-one`.

@@ -41,7 +41,8 @@ pub(crate) fn heard() -> impl Iterator<Item = i32> {
 /// Ends the process's output. If Ctrl-C is the cause of `status`, the process dies of it, since only then does a shell end its script.
 pub fn exit(status: u8) -> ExitCode {
     outlet::stop_writing();
-    if status == signal_status(SIGINT) && heard().any(|signal| signal == SIGINT) {
+    // Process 1 cannot die of its own signal.
+    if std::process::id() != 1 && status == signal_status(SIGINT) && heard().any(|signal| signal == SIGINT) {
         let _ = emulate_default_handler(SIGINT);
     }
     ExitCode::from(status)
