@@ -2,10 +2,10 @@
 
 **Found by** a separate review of the fixes to pipes and signals.
 
-**How it shows.** In a guest that f15e914 suspended, `{ spanvm exec -- cat; cat; } <file` gives the file twice, with status 0. f15e914 gave it once.
+**How it showed.** In a guest that f15e914 suspended, `{ spanvm exec -- cat; cat; } <file` gives the file twice, with status 0. f15e914 gave it once.
 
 **Cause.** From reading: that runner does not say how much COMMAND has read, and the file now moves only by that count.
 
-**Still open.** With no count, the file could move past all that was taken, as it used to.
+**Fix.** With no count, the file moves past all that was taken, as it did in f15e914. That includes what COMMAND never read.
 
-**Test.** `tests/defects/released/exec-rereads-a-file-in-an-older-guest`, which is expected to fail.
+**Test.** `tests/defects/released/exec-rereads-a-file-in-an-older-guest`.

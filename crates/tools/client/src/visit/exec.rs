@@ -185,7 +185,9 @@ fn converse(
                     (Some(read), None) => {
                         read_ahead::tell_of_loss(taken().saturating_sub(read), "never read")
                     }
-                    (None, _) => {}
+                    // The runner has no count, so all that was taken passes for read.
+                    (None, Some(start)) => read_ahead::move_past(start, taken()),
+                    (None, None) => {}
                 }
                 stdout.sync().and(stderr.sync()).map_err(Error::host("sync the command's output"))?;
                 return Ok(mode.try_into().unwrap_or(u8::MAX));
