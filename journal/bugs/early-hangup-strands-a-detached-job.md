@@ -2,10 +2,10 @@
 
 **Found by** a separate review of the fixes to pipes and signals.
 
-**How it shows.** A hangup comes while `run --detach` loads. It exits with 129, and the guest runs on. Nothing reaches the logs or `--out` until somebody attaches.
+**How it showed.** A hangup comes while `run --detach` loads. It exits with 129, and the guest runs on. Nothing reaches the logs or `--out` until somebody attaches.
 
 **Cause.** From reading: `wait_for_outcome` returns `Detached` after such a hangup, and only `HandedOver` starts the client in the background.
 
-**Still open.** `attach` starts that client.
+**Fix.** `run --detach` starts that client also when it leaves for a hangup, while the guest loads or boots. It costs nothing.
 
-**Test.** `tests/defects/results/early-hangup-strands-a-detached-job`, which is expected to fail.
+**Test.** `tests/defects/results/early-hangup-strands-a-detached-job`.

@@ -214,7 +214,7 @@ impl Client {
     /// Launches the guest if it is new, sees it to its end, and returns the run's exit status.
     pub fn attend(mut self, run: &Run, follower: Follower, launch: Option<Launch>) -> Result<u8, Error> {
         let streams = follower.streams();
-        let files = follower.files();
+        let (files, owes_client) = (follower.files(), run.detached && launch.is_some());
         let outcome = self.wait_for_outcome(run, follower, launch);
         files.iter().for_each(FileServer::finish);
         let would_end = match &outcome {
@@ -249,6 +249,9 @@ impl Client {
             }
             Ok(Outcome::Detached(status)) => {
                 events::record(state, &Event::Detached);
+                if owes_client && status == signal_status(SIGHUP) {
+                    detach::start_background_client(state)?;
+                }
                 say(format_args!("the guest runs on: `spanvm attach --state {}`", state.path().display()));
                 Ok(status)
             }
