@@ -2,10 +2,15 @@
 
 **Found by** a separate review of the fixes to pipes and signals.
 
-**How it shows.** A script gives `run` and `attach` one open file, which is appended to between them. `attach` asks for `--new-stdin`. The job then read 2,358,478 lines for 1,500,001, with status 0. With f15e914 the input was exact.
+**How it showed.** A script gives `run` and `attach` one open file, which is appended to between them. `attach` asks for `--new-stdin`. The job then read 2,358,478 lines for 1,500,001, with status 0. With f15e914 the input was exact.
 
 **Cause.** A client that leaves early [no longer moves the file](parallel-runs-swallow-the-list.md). A changed file has no recorded offset, so it is read from where it stands.
 
-**Still open.** Give `--new-stdin` only the rest, by `tail -c`. The refusal could say so, or a client that leaves could move the file.
+**Fix.** The same file, grown and where it stood, is refused with or without the flag. The refusal gives the `tail -c` for the rest.
+Moving the file as the client leaves would [swallow a list](resumed-run-swallows-the-list.md) again, and a killed client could not do it.
 
-**Test.** `tests/defects/results/same-descriptor-repeats-stdin`, which is expected to fail.
+**Cost.** Such a file needs a pipe, even if it was rewritten to hold only the rest.
+
+**Left.** A file that has changed but not grown, and a block device, are read from where they stand, as the flag says.
+
+**Test.** `tests/defects/results/same-descriptor-repeats-stdin`.

@@ -283,6 +283,11 @@ pub enum Error {
         "the job's standard input ended just before its client did, so it may have been cut short, and nothing can be added to it: pass --new-stdin </dev/null if it was whole, or else `spanvm stop --force` and run the job again"
     )]
     StdinMayBeCut,
+    #[error(
+        "the file on standard input has grown, and the job is past its first {given} bytes: pass --new-stdin with only the rest in a pipe, as `tail -c +{} FILE` gives it",
+        given + 1
+    )]
+    StdinHasGrown { given: u64 },
     #[error(transparent)]
     Forward(#[from] spanvm_forward::ForwardError),
 }

@@ -93,9 +93,11 @@ pub(crate) fn check(state: &StateFolder, job: &Job, other: OtherStdin) -> Result
         (None, OtherStdin::Take) if may_be_cut && has_more().map_err(JobError::Stdin)? => {
             return Err(Error::StdinMayBeCut);
         }
+        (Some(taken), OtherStdin::Take) => return refuse_repeat(state, taken),
         _ => return Ok(()),
     };
     let source = open().and_then(|file| Source::of(&file)).map_err(JobError::Stdin)?;
+    refuse_repeat(state, taken)?;
     let is_copy = copied::is_in_doubt(&record_path(state)).map_err(Error::file("read", &state.streams()))?;
     let advice = match load(state)? {
         // What a newer client has read from the pipe is lost with the newer folder.
@@ -113,6 +115,29 @@ pub(crate) fn check(state: &StateFolder, job: &Job, other: OtherStdin) -> Result
         _ => String::new(),
     };
     Err(Error::OtherStdin { taken, advice })
+}
+
+/// A client that leaves does not move its file. So one that has grown, and stands where it stood, would give its start again.
+fn refuse_repeat(state: &StateFolder, taken: u64) -> Result<(), Error> {
+    let source = open().and_then(|file| Source::of(&file)).map_err(JobError::Stdin)?;
+    match (load(state).ok().flatten(), source) {
+        (
+            Some(Record {
+                source: Source::File { inode: last_inode, bytes: last_bytes, .. },
+                offset,
+                position,
+                ..
+            }),
+            Source::File { inode, bytes, .. },
+        ) if inode == last_inode
+            && bytes > last_bytes
+            && taken > offset
+            && read_ahead::position() == Some(position) =>
+        {
+            Err(Error::StdinHasGrown { given: position + taken - offset })
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Records that the writer of this client's stdin may have died, unless it is a terminal at which nothing was typed.
