@@ -8,7 +8,7 @@ It was found by a separate review of pipes, signals and containers.
 
 **Fix.** The client gives the pipe a capacity other than the one that it finds: twice that, or else half. A pipe that takes neither is the same as no other.
 
-**Cost.** A full named pipe of the largest capacity needs `--new-stdin` after its client has gone.
+**Cost.** A full named pipe of the largest capacity needs `--new-stdin` after its client has gone, unless it is [the same opening](large-fifo-is-refused.md).
 
 **Test.** `tests/defects/results/restarted-fifo-passes-for-the-same`.
 

@@ -16,7 +16,7 @@ use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fs::{FsWord, fstatfs};
+use rustix::fs::{FsWord, OFlags, fcntl_getfl, fcntl_setfl, fstatfs};
 use rustix::io::{ioctl_fionread, retry_on_intr};
 use rustix::pipe::{fcntl_getpipe_size, fcntl_setpipe_size};
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,8 @@ use crate::{Error, StateFolder, copied, read_ahead, signals, stdin_version};
 
 /// The file system of the pipes that have no name, from statfs(2).
 const PIPEFS_MAGIC: FsWord = 0x5049_5045;
+/// Stands for the capacity of a named pipe that is open only for reading, and yet has `O_APPEND`.
+const FLAGGED: usize = 0;
 
 /// What to do with a stdin that is not sure to go on where a job's unfinished input stopped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -300,8 +302,9 @@ impl Source {
                 modified: (about.mtime(), about.mtime_nsec()),
             }
         } else if about.file_type().is_fifo() {
-            let capacity =
-                (fstatfs(file)?.f_type != PIPEFS_MAGIC).then(|| fcntl_getpipe_size(file)).transpose()?;
+            let is_flagged = fcntl_getfl(file)? & (OFlags::APPEND | OFlags::ACCMODE) == OFlags::APPEND;
+            let mark = || if is_flagged { Ok(FLAGGED) } else { fcntl_getpipe_size(file) };
+            let capacity = (fstatfs(file)?.f_type != PIPEFS_MAGIC).then(mark).transpose()?;
             Self::Pipe { boot: this_boot(), device: about.dev(), inode: about.ino(), capacity }
         } else if is_null || file.is_terminal() {
             Self::Empty
@@ -311,11 +314,15 @@ impl Source {
     }
 
     /// A named pipe that all have closed loses its bytes, and keeps its inode. It also loses a capacity that this client has given it, in
-    /// place of the one that a new writer would leave it with. One that cannot be marked so passes for no other.
+    /// place of the one that a new writer would leave it with. One that is too large and too full for that is [`FLAGGED`], which
+    /// lasts only while this very opening does. One that takes neither mark passes for no other.
     fn marked(self, file: &File) -> io::Result<Self> {
-        let Self::Pipe { capacity: Some(found), .. } = self else { return Ok(self) };
+        let Self::Pipe { capacity: Some(found @ 1..), .. } = self else { return Ok(self) };
         let is_marked = |bytes| fcntl_setpipe_size(file, bytes).is_ok_and(|set| set != found);
-        if is_marked(found * 2) || is_marked(found / 2) { Self::of(file) } else { Ok(Self::Other) }
+        if !is_marked(found * 2) && !is_marked(found / 2) {
+            fcntl_setfl(file, fcntl_getfl(file)? | OFlags::APPEND)?;
+        }
+        Self::of(file).map(|marked| if marked == self { Self::Other } else { marked })
     }
 
     /// A named pipe cannot take over, since it may be the old one, less the bytes that it has lost.
