@@ -214,7 +214,7 @@ impl Client {
     /// Launches the guest if it is new, sees it to its end, and returns the run's exit status.
     pub fn attend(mut self, run: &Run, follower: Follower, launch: Option<Launch>) -> Result<u8, Error> {
         let streams = follower.streams();
-        let files = follower.files();
+        let (files, owes_client) = (follower.files(), run.detached && launch.is_some());
         let outcome = self.wait_for_outcome(run, follower, launch);
         files.iter().for_each(FileServer::finish);
         let would_end = match &outcome {
@@ -249,6 +249,9 @@ impl Client {
             }
             Ok(Outcome::Detached(status)) => {
                 events::record(state, &Event::Detached);
+                if owes_client && status == signal_status(SIGHUP) {
+                    detach::start_background_client(state)?;
+                }
                 say(format_args!("the guest runs on: `spanvm attach --state {}`", state.path().display()));
                 Ok(status)
             }
@@ -291,8 +294,9 @@ impl Client {
         streams.give_back_stdin().unwrap_or_else(say);
         let shortfall = streams.shortfall().inspect(|shortfall| say(shortfall));
         let summary = summary::give(&self.state, run);
+        let has_gap = crate::streams::tell_of_unread(|name| crate::streams::outlet_record(&self.state, name));
         // Whoever attaches to a detached job learns only what is on record.
-        let status = if summary.is_err() && status == 0 { ending::OWN_ERROR } else { status };
+        let status = if (summary.is_err() || has_gap) && status == 0 { ending::OWN_ERROR } else { status };
         if run.has_job && status == 0 && shortfall.is_none() {
             // If this cannot be saved, the root disk is kept although it need not be.
             let _ = self.state.set_holds_results(false);
