@@ -195,6 +195,8 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [searching-the-proof](searching-the-proof.md) | Searching the proof that a copy is the newest. |
 | [thirteenth-check](thirteenth-check.md) | Eight separate reviews, the outside check, and what the first fixes after f15e914 cost. |
 | [fourteenth-check](fourteenth-check.md) | Why CI refused the first fixes, six more reviews, and the outside check. |
+| [pairs](pairs.md) | How a guest on two nodes outlives either, and who decides which goes on. |
+| [x86-stack](x86-stack.md) | Giving an emulated program a stack that follows its limit. |
 | [fifteenth-check](fifteenth-check.md) | Reviews of pairs, upgrades and real assemblers, the main job with a kill, and old suspicions. |
 | [checking-chunks](checking-chunks.md) | Replaying every chunk that commits, and racing them on real nodes. |
 | [fuzzing](fuzzing.md) | Everything that reads input. |

@@ -80,7 +80,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [spill-room-counted-twice](spill-room-counted-twice.md) | Nodes on one disk each counted on all of its room | mended |
 | [stale-replica-blocks-protection](stale-replica-blocks-protection.md) | A restarted node needed twice the room for its replica | mended |
 | [stale-snapshot-after-exec](stale-snapshot-after-exec.md) | A snapshot was resumed although `exec` had seen the guest go further | mended |
-| [stdout-on-two-nodes](stdout-on-two-nodes.md) | Half of the nodes cannot go on, so two nodes speak unprotected | **open** |
+| [stdout-on-two-nodes](stdout-on-two-nodes.md) | Two nodes spoke unprotected | mended |
 | [stdout-while-unprotected](stdout-while-unprotected.md) | Stdout and packets left while one more loss would take the guest | mended |
 | [rack-shutdown-shrinks-the-guest-first](rack-shutdown-shrinks-the-guest-first.md) | SIGTERM to every node shrank the guest to two before it was suspended | mended |
 | [late-node-spends-snapshot](late-node-spends-snapshot.md) | A node that joined a resumed guest late spent its snapshot | mended |
@@ -262,7 +262,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 |---|---|---|
 | [added-folder-fails-the-build](added-folder-fails-the-build.md) | A read-only `--add` folder failed the build | mended |
 | [apptainer-script-leaves-a-wrong-pwd](apptainer-script-leaves-a-wrong-pwd.md) | An Apptainer script's `cd` left a wrong `PWD` | mended |
-| [attach-behind-a-full-pipe-is-deaf](attach-behind-a-full-pipe-is-deaf.md) | `attach` to a detached job is deaf behind a full pipe | **open** |
+| [attach-behind-a-full-pipe-is-deaf](attach-behind-a-full-pipe-is-deaf.md) | `attach` to a detached job is deaf behind a full pipe | mended |
 | [attach-misses-a-lost-result](attach-misses-a-lost-result.md) | `attach` missed a result that had been lost | mended |
 | [backup-one-write-behind-passes](backup-one-write-behind-passes.md) | A backup that was one write behind passed for the newest | mended |
 | [bad-plan-ends-every-node](bad-plan-ends-every-node.md) | A bad plan would end every node, or lower protection unseen | mended |
@@ -271,7 +271,8 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [chroot-as-a-user-lacks-the-emulator](chroot-as-a-user-lacks-the-emulator.md) | `chroot --userspec` lacked the emulator | mended |
 | [clean-environment-changes-cpu](clean-environment-changes-cpu.md) | A clean environment changes the emulated CPU | mended |
 | [client-cut-from-the-devices](client-cut-from-the-devices.md) | A client that could not reach the devices' node waited in silence | mended |
-| [closed-stdout-never-fails-a-write](closed-stdout-never-fails-a-write.md) | No write fails when the reader of stdout has gone | **open** |
+| [client-loses-large-packets](client-loses-large-packets.md) | A client whose path loses large packets stands still, and says nothing | **open** |
+| [closed-stdout-never-fails-a-write](closed-stdout-never-fails-a-write.md) | No write fails when the reader of stdout has gone | mended |
 | [container-dies-beside-its-copy](container-dies-beside-its-copy.md) | A job in a shared container died beside an exact copy | mended |
 | [container-lacks-localhost](container-lacks-localhost.md) | `localhost` did not resolve in a container | mended |
 | [container-link-gives-the-guests-file](container-link-gives-the-guests-file.md) | A link among a container's results gave the guest's file | mended |
@@ -280,12 +281,13 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [container-on-a-disk-loses-its-links](container-on-a-disk-loses-its-links.md) | A container on a `--disk` lost a link for good | mended |
 | [container-writes-into-memory](container-writes-into-memory.md) | A container's new top folders were in memory | mended |
 | [containers-link-hides-tmp](containers-link-hides-tmp.md) | A container's link had an input cover `/tmp` | mended |
-| [copied-folder-stops-an-open-listing](copied-folder-stops-an-open-listing.md) | An exact copy of a share stops a job that is listing it | **open** |
+| [copied-folder-stops-an-open-listing](copied-folder-stops-an-open-listing.md) | An exact copy of a share stops a job that is listing it | mended |
 | [copy-of-a-share-is-refused](copy-of-a-share-is-refused.md) | An exact copy of a share was refused | mended |
-| [cp-follows-a-containers-link](cp-follows-a-containers-link.md) | `cp` follows a container's link in the guest's root | **open** |
+| [cp-follows-a-containers-link](cp-follows-a-containers-link.md) | `cp` follows a container's link in the guest's root | mended |
 | [cp-from-folders-empties-the-users-input](cp-from-folders-empties-the-users-input.md) | `cp` from a kept disk emptied the user's own input | mended |
 | [cp-mixes-two-versions](cp-mixes-two-versions.md) | `cp` gave a mixture of two versions of a file | mended |
 | [cp-waits-for-a-containers-share](cp-waits-for-a-containers-share.md) | `cp` waited for a client | mended |
+| [cut-container-empties-a-mounted-folder](cut-container-empties-a-mounted-folder.md) | After a cut, a folder that a container had mounted is given as an empty one | mended |
 | [damaged-layer-passes](damaged-layer-passes.md) | A damaged layer gave old or changed bytes | mended |
 | [damaged-parity-fails-suspend](damaged-parity-fails-suspend.md) | A suspension before the scrub has found damage | mended |
 | [damaged-second-parity-kills-at-suspend](damaged-second-parity-kills-at-suspend.md) | Damage to the second parity ends nodes at a suspension | mended |
@@ -295,57 +297,74 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [deleted-files-keep-their-room](deleted-files-keep-their-room.md) | Deleted files keep their room on the nodes | mended |
 | [detached-job-shows-an-older-log](detached-job-shows-an-older-log.md) | A detached job's output began with a file of the user's | mended |
 | [drain-and-return-cost-the-second-parity](drain-and-return-cost-the-second-parity.md) | On small folders, a drain and a return cost the second parity | **open** |
+| [drain-refused-by-a-new-life](drain-refused-by-a-new-life.md) | `drain` says that it is refused, and the node is drained all the same | mended |
 | [each-opening-rereads-a-share](each-opening-rereads-a-share.md) | Each opening of a fresh shared file read all of it | mended |
 | [earlier-folder-excuses-a-link](earlier-folder-excuses-a-link.md) | An earlier command's working folder excused a link | mended |
 | [earlier-mount-excuses-a-link](earlier-mount-excuses-a-link.md) | An earlier mount excuses a link to a container's folder | mended |
-| [early-hangup-drops-the-job](early-hangup-drops-the-job.md) | An early hangup drops the job without a word | **open** |
-| [early-signal-misses-execs-command](early-signal-misses-execs-command.md) | An early signal misses the command of `exec` | **open** |
+| [early-hangup-drops-the-job](early-hangup-drops-the-job.md) | An early hangup drops the job without a word | mended |
+| [early-hangup-strands-a-detached-job](early-hangup-strands-a-detached-job.md) | An early hangup leaves a detached job with no client | mended |
+| [early-signal-misses-execs-command](early-signal-misses-execs-command.md) | An early signal misses the command of `exec` | mended |
 | [emptied-replica-passes-for-zeros](emptied-replica-passes-for-zeros.md) | A replica whose files were emptied passed for a disk of zeros | mended |
 | [emulator-passes-for-work](emulator-passes-for-work.md) | The unpacked emulator passed for a job's work | mended |
-| [exec-into-head-swallows-the-list](exec-into-head-swallows-the-list.md) | `exec` into `head` swallows the list of a `while read` loop | **open** |
+| [evict-tells-a-new-life](evict-tells-a-new-life.md) | `evict` does nothing for over half a minute if the other lost node has been started again | mended |
+| [exec-into-head-swallows-the-list](exec-into-head-swallows-the-list.md) | `exec` into `head` swallows the list of a `while read` loop | **partly open** |
+| [exec-rereads-a-file-in-an-older-guest](exec-rereads-a-file-in-an-older-guest.md) | `exec` never moves its stdin in a guest of f15e914 | mended |
 | [failed-disk-opens-the-gate](failed-disk-opens-the-gate.md) | One loss beside a failed disk lets output leave unprotected | mended |
+| [failed-note-passes-for-a-witness](failed-note-passes-for-a-witness.md) | A note that failed passed for proof that a snapshot was spent | mended |
 | [failed-note-stays-original](failed-note-stays-original.md) | A generation that missed a note still passed for an original | mended |
 | [failed-stop-ends-the-job-later](failed-stop-ends-the-job-later.md) | A `stop` that failed ended the job later, or gave a snapshot up | mended |
 | [failed-stop-passes-read-errors](failed-stop-passes-read-errors.md) | A `stop` that failed has read errors passed to the job | mended |
+| [first-x86-program-needs-root](first-x86-program-needs-root.md) | A first x86-64 program needs root | mended |
 | [flipped-seal-shortens-the-disk](flipped-seal-shortens-the-disk.md) | A flipped bit in a seal shortened the disk | mended |
 | [followed-file-never-grows](followed-file-never-grows.md) | An open shared file never grew | mended |
+| [forced-stop-misses-another-protocol](forced-stop-misses-another-protocol.md) | `stop --force` leaves a cluster's job of another protocol running | mended |
+| [full-disk-repeats-unread-output](full-disk-repeats-unread-output.md) | A full disk repeats the output that a hangup saved | mended |
 | [full-node-exits-on-waking](full-node-exits-on-waking.md) | A node with a full disk exited when it should have joined again | mended |
 | [full-nodes-exit-with-the-disk](full-nodes-exit-with-the-disk.md) | Nodes with full disks exited before they had given the disk back | mended |
-| [full-stderr-deafens-the-client](full-stderr-deafens-the-client.md) | A full pipe on stderr makes the client deaf to signals | **open** |
+| [full-stderr-deafens-the-client](full-stderr-deafens-the-client.md) | A full pipe on stderr makes the client deaf to signals | mended |
 | [gate-opens-without-room](gate-opens-without-room.md) | The gate opens where parity or a second replica has no room | mended |
 | [good-run-refuses-its-own-disk](good-run-refuses-its-own-disk.md) | A run that has succeeded now and then refuses its own disk | mended |
-| [grace-runs-out-without-a-client](grace-runs-out-without-a-client.md) | The grace runs out while a share has no client | **open** |
+| [grace-runs-out-without-a-client](grace-runs-out-without-a-client.md) | The grace runs out while a share has no client | mended |
 | [grown-guest-keeps-one-parity](grown-guest-keeps-one-parity.md) | A guest that had grown kept one parity | mended |
-| [guest-keeps-ended-connections](guest-keeps-ended-connections.md) | The guest keeps forwarded connections that have ended | **open** |
+| [grown-stack-is-not-executable](grown-stack-is-not-executable.md) | The grown part of an x86-64 stack is not executable | mended |
+| [guest-keeps-ended-connections](guest-keeps-ended-connections.md) | The guest keeps forwarded connections that have ended | mended |
 | [guest-reaches-another-run](guest-reaches-another-run.md) | A guest read another run's key, and replaced its files | mended |
 | [guest-replaces-generation](guest-replaces-generation.md) | A result replaced the generation of `--disk` | mended |
+| [half-cannot-go-on](half-cannot-go-on.md) | Half of three or four nodes cannot go on | **open** |
 | [hangup-behind-tee-drops-output](hangup-behind-tee-drops-output.md) | A hangup behind `tee` dropped output | mended |
 | [hangup-cuts-piped-input](hangup-cuts-piped-input.md) | A hangup ended the input of a job that ran on | mended |
+| [hangup-gives-one-job-anothers-output](hangup-gives-one-job-anothers-output.md) | A hangup gives one job another's output | mended |
+| [hangup-loses-unread-output](hangup-loses-unread-output.md) | A hangup lost the unread bytes in a pipe on stdout | **partly open** |
 | [held-console-is-dropped](held-console-is-dropped.md) | A long repair drops console output | mended |
 | [hung-disk-gets-parity-again](hung-disk-gets-parity-again.md) | A hung disk gets the second parity again and again | mended |
 | [hung-disk-holds-writes](hung-disk-holds-writes.md) | One hung replica held every write | mended |
 | [hung-disk-says-survives-0](hung-disk-says-survives-0.md) | One hung disk makes `status` say that no loss would be survived | mended |
 | [hung-replicas-silence-the-guest](hung-replicas-silence-the-guest.md) | Output waits while the disks under all replicas hang | **open** |
-| [hung-witness-stops-output](hung-witness-stops-output.md) | A hung witness stopped all output | mended |
+| [hung-witness-stops-output](hung-witness-stops-output.md) | A hung witness stopped all output | **partly open** |
 | [ignored-interrupt-ends-the-job](ignored-interrupt-ends-the-job.md) | An ignored SIGINT ended the job | mended |
 | [image-build-shows-private-files](image-build-shows-private-files.md) | Other users could read `--add` files during a build | mended |
 | [image-build-writes-on-the-host](image-build-writes-on-the-host.md) | `image build` overwrote the host's files | mended |
 | [image-size-fills-the-host](image-size-fills-the-host.md) | `image build` took a 64th of `--size` on the host | mended |
 | [in-container-overrides-env](in-container-overrides-env.md) | An image's variable beat `--env` | mended |
 | [input-link-leads-into-proc](input-link-leads-into-proc.md) | A link in an input led into the client's `/proc` | mended |
+| [interrupt-crashes-process-one](interrupt-crashes-process-one.md) | Ctrl-C crashes a client that is process 1 | mended |
 | [join-after-resume-moves-everything](join-after-resume-moves-everything.md) | The first join after a resume moves nearly all memory, and leaves it on disk | mended |
 | [join-takes-the-last-parity](join-takes-the-last-parity.md) | A join takes the last parity | mended |
 | [joined-container-lacks-files](joined-container-lacks-files.md) | A second command in a container lacked the first one's files | mended |
-| [joined-container-lacks-the-disk](joined-container-lacks-the-disk.md) | A command that joins a container lacks its disk | **open** |
+| [joined-container-lacks-the-disk](joined-container-lacks-the-disk.md) | A command that joins a container lacks its disk | mended |
 | [joiner-costs-the-second-parity](joiner-costs-the-second-parity.md) | A small joiner costs the second parity | mended |
 | [joiner-with-other-settings](joiner-with-other-settings.md) | A joiner kept settings that the guest did not have | mended |
 | [joiner-without-chunks-freezes](joiner-without-chunks-freezes.md) | A joiner without the guest's setting for chunks froze it | mended |
-| [kept-disk-empties-a-mounted-folder](kept-disk-empties-a-mounted-folder.md) | A kept disk gives a mounted folder as an empty one | **open** |
+| [kept-disk-empties-a-mounted-folder](kept-disk-empties-a-mounted-folder.md) | A kept disk gives a mounted folder as an empty one | mended |
 | [kept-disk-empties-shared-files](kept-disk-empties-shared-files.md) | A link to a share gave an empty result from a kept disk | mended |
 | [killed-x86-program-spoils-the-rest](killed-x86-program-spoils-the-rest.md) | One kill spoiled the x86-64 emulator for good | mended |
+| [large-fifo-is-refused](large-fifo-is-refused.md) | A large, full named pipe is refused by `attach` | mended |
+| [large-stack-limit-stops-threads](large-stack-limit-stops-threads.md) | A limit on the stack above the memory of the guest stops threads | mended |
 | [last-live-replica-given-up](last-live-replica-given-up.md) | The last live replica is given up for two dead ones | mended |
+| [last-parity-goes-unsaid](last-parity-goes-unsaid.md) | The client does not always say that the guest is on its last parity | mended |
 | [last-parity-is-not-saved](last-parity-is-not-saved.md) | A snapshot left out the last parity | mended |
 | [lent-hart-runs-twice](lent-hart-runs-twice.md) | A lent hart's work was done twice | mended |
+| [limit-breaks-a-saved-image](limit-breaks-a-saved-image.md) | A limit on address space keeps a saved image from opening | mended |
 | [link-name-reaches-the-terminal](link-name-reaches-the-terminal.md) | A link's name reached the terminal raw | mended |
 | [link-outlives-its-container](link-outlives-its-container.md) | A link gave the guest's file once its container was gone | mended |
 | [link-to-a-containers-mount-is-empty](link-to-a-containers-mount-is-empty.md) | A link to a command's own mount gave an empty folder | mended |
@@ -354,68 +373,86 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [linked-container-goes-stale](linked-container-goes-stale.md) | A hard link on the host made a shared container's file pass for missing | mended |
 | [linked-tmp-fails-the-results](linked-tmp-fails-the-results.md) | A linked `/tmp` costs a container its results | mended |
 | [links-fill-cps-memory](links-fill-cps-memory.md) | Links filled the memory of `cp` | mended |
-| [live-writer-stays-in-doubt](live-writer-stays-in-doubt.md) | A writer that has outlived a hangup stays in doubt | **open** |
+| [live-writer-stays-in-doubt](live-writer-stays-in-doubt.md) | A writer that has outlived a hangup stays in doubt | mended |
 | [logs-ends-well-at-a-suspension](logs-ends-well-at-a-suspension.md) | `logs --follow` succeeded at a suspension | mended |
 | [long-repair-ends-exec](long-repair-ends-exec.md) | A long repair ends `exec` | mended |
+| [loop-mount-cannot-be-written](loop-mount-cannot-be-written.md) | `mount -o loop` fails unless it is read-only | mended |
 | [loop-mount-on-the-disk-not-synced](loop-mount-on-the-disk-not-synced.md) | A loop mount on `--disk` was not synced | mended |
-| [loss-overruns-node-disk](loss-overruns-node-disk.md) | After a loss, the second parity outgrows `--node-disk` | **open** |
-| [lost-write-with-its-checksum](lost-write-with-its-checksum.md) | A write that was lost with its checksum came back as old bytes | mended |
+| [loss-overruns-node-disk](loss-overruns-node-disk.md) | After a loss, the second parity outgrows `--node-disk` | mended |
+| [lost-write-with-its-checksum](lost-write-with-its-checksum.md) | A write that was lost with its checksum came back as old bytes | **partly open** |
 | [members-word-comes-too-late](members-word-comes-too-late.md) | The members' word was noted, and then not used | mended |
 | [mend-spends-the-snapshot](mend-spends-the-snapshot.md) | Mending a block spent the snapshot | mended |
 | [mendable-damage-halts-the-job](mendable-damage-halts-the-job.md) | Damage that could be mended halted the job | mended |
-| [mended-disks-stay-bad](mended-disks-stay-bad.md) | Disks that have room again leave the guest unprotected for ever longer | **open** |
+| [mended-disks-stay-bad](mended-disks-stay-bad.md) | Disks that have room again leave the guest unprotected for ever longer | mended |
 | [mended-losses-eat-the-snapshots-room](mended-losses-eat-the-snapshots-room.md) | Mended losses used up a snapshot's room | mended |
-| [merged-streams-tear-lines](merged-streams-tear-lines.md) | With `2>&1`, lines are torn | **open** |
+| [merged-streams-tear-lines](merged-streams-tear-lines.md) | With `2>&1`, lines are torn | mended |
+| [mount-on-a-link-stops-cp](mount-on-a-link-stops-cp.md) | A mount where the guest has a link stops every `cp` | mended |
+| [mount-on-run-hides-a-container](mount-on-run-hides-a-container.md) | A mount on `/run` makes a kept disk forget its containers | mended |
+| [moved-folder-drops-unread-output](moved-folder-drops-unread-output.md) | A refused pipe deletes the output that a hangup saved | mended |
 | [moved-guest-gets-no-client](moved-guest-gets-no-client.md) | A guest that has moved to other servers gets no client | mended |
 | [moved-out-overwrites-old-results](moved-out-overwrites-old-results.md) | Results followed an `--out` that had been moved away | mended |
 | [moved-project-is-made-anew](moved-project-is-made-anew.md) | `resume` made a moved project's old folder anew | mended |
-| [moved-stdin-is-refused](moved-stdin-is-refused.md) | A copy of the file on stdin is refused | **open** |
+| [moved-stdin-is-refused](moved-stdin-is-refused.md) | A copy of the file on stdin is refused | mended |
 | [next-run-erases-detached-output](next-run-erases-detached-output.md) | The next run erased a detached job's output | mended |
 | [older-build-freezes-the-guest](older-build-freezes-the-guest.md) | A stranger's unreadable message undid an epoch | mended |
+| [older-node-fails-a-suspend](older-node-fails-a-suspend.md) | One node of an older release fails a `suspend` that worked | mended |
 | [older-root-disk-passes-beside-a-disk](older-root-disk-passes-beside-a-disk.md) | A root disk that was put back in use passed beside a `--disk` | mended |
 | [one-bad-disk-costs-the-second-parity](one-bad-disk-costs-the-second-parity.md) | One dead disk costs a tight guest its second parity | mended |
 | [one-full-folder-leaves-no-parity](one-full-folder-leaves-no-parity.md) | One full folder keeps a tight guest from making any parity | mended |
-| [one-full-folder-stops-three-nodes](one-full-folder-stops-three-nodes.md) | One full or hung folder stops a guest that is left with three nodes | **open** |
+| [one-full-folder-stops-three-nodes](one-full-folder-stops-three-nodes.md) | One full or hung folder stops a guest that is left with three nodes | mended |
 | [one-loss-takes-both-parities](one-loss-takes-both-parities.md) | One loss takes both parities | mended |
 | [one-parity-by-default](one-parity-by-default.md) | The full size could get one parity unasked | mended |
+| [out-on-fuse-loses-its-times](out-on-fuse-loses-its-times.md) | `--out` on bindfs loses its times | mended |
 | [out-without-modes](out-without-modes.md) | No result reached an `--out` that refuses `chmod` | mended |
 | [own-lib64-breaks-x86](own-lib64-breaks-x86.md) | Libraries at `/lib64` stopped every x86-64 program | mended |
 | [own-path-makes-x86-macos](own-path-makes-x86-macos.md) | With its own PATH, an x86-64 program was said to be for macOS | mended |
-| [parallel-runs-swallow-the-list](parallel-runs-swallow-the-list.md) | Runs side by side swallow the list of a `while read` loop | **open** |
-| [parity-given-up-beside-a-loss](parity-given-up-beside-a-loss.md) | A second parity is given up between a loss and its failover | **open** |
+| [parallel-runs-swallow-the-list](parallel-runs-swallow-the-list.md) | Runs side by side swallow the list of a `while read` loop | mended |
+| [parity-given-up-beside-a-loss](parity-given-up-beside-a-loss.md) | A second parity is given up between a loss and its failover | mended |
 | [parity-never-leaves-a-dead-disk](parity-never-leaves-a-dead-disk.md) | The second parity never leaves a dead disk | mended |
 | [pinned-snapshot-needs-its-cores](pinned-snapshot-needs-its-cores.md) | A pinned guest cannot be resumed on fewer cores | mended |
 | [prompt-attach-takes-a-cut-pipe](prompt-attach-takes-a-cut-pipe.md) | An `attach` that comes at once takes a dying pipe for ended | mended |
 | [read-only-containers-share-changes](read-only-containers-share-changes.md) | Two read-only containers shared their changes | mended |
+| [readers-keep-a-recalled-page](readers-keep-a-recalled-page.md) | With chunks, readers could keep a page that was recalled | mended |
 | [recovered-disk-fails-the-resumed-run](recovered-disk-fails-the-resumed-run.md) | A run takes its own recovered disk for a change | mended |
 | [recovery-smears-a-live-disk](recovery-smears-a-live-disk.md) | A recovery from a running guest's folders gave a disk that never was | mended |
+| [refused-evict-takes-effect](refused-evict-takes-effect.md) | An `evict` that was refused takes effect later | mended |
 | [released-kept-disk-is-called-unclean](released-kept-disk-is-called-unclean.md) | `cp` called the kept disk of a job that ended well unclean | mended |
+| [released-stdin-is-refused](released-stdin-is-refused.md) | A job that 0.1.0 suspended is refused its own stdin | mended |
 | [removed-shared-file-stays](removed-shared-file-stays.md) | A file that was a share by itself outlived its removal | mended |
+| [renamed-node-exits-with-the-disk](renamed-node-exits-with-the-disk.md) | A node whose folder was renamed exits when its guest ends | **open** |
 | [repacked-layer-gets-the-guests-files](repacked-layer-gets-the-guests-files.md) | A layer that is packed again gets the guest's files | mended |
 | [repair-uses-up-the-grace](repair-uses-up-the-grace.md) | A repair used up a job's grace | mended |
 | [replaced-servers-cost-the-proof](replaced-servers-cost-the-proof.md) | Replacing most servers costs the proof of the newest disk | **open** |
-| [replaced-sif-runs-the-old-one](replaced-sif-runs-the-old-one.md) | A shared SIF that was replaced still runs as the old one | **open** |
-| [requeued-job-stays-held](requeued-job-stays-held.md) | A Slurm job that has lost a server stays held | **open** |
-| [restarted-fifo-passes-for-the-same](restarted-fifo-passes-for-the-same.md) | A named pipe that was started again passes for the same | **open** |
+| [replaced-sif-runs-the-old-one](replaced-sif-runs-the-old-one.md) | A shared SIF that was replaced still runs as the old one | mended |
+| [requeued-job-stays-held](requeued-job-stays-held.md) | A Slurm job that has lost a server stays held | mended |
+| [restarted-fifo-passes-for-the-same](restarted-fifo-passes-for-the-same.md) | A named pipe that was started again passes for the same | mended |
+| [result-holds-its-own-copy](result-holds-its-own-copy.md) | A result that holds its own copy | mended |
 | [results-ignore-umask-and-group](results-ignore-umask-and-group.md) | Results ignored the umask and the folder's group | mended |
 | [resume-adopts-an-older-replica](resume-adopts-an-older-replica.md) | `resume` went on with an older replica | mended |
-| [resume-takes-a-replica-from-before](resume-takes-a-replica-from-before.md) | A resume took a replica from before the snapshot | mended |
+| [resume-lacks-unprotected-output](resume-lacks-unprotected-output.md) | A suspended guest cannot be given `--unprotected-output` | mended |
+| [resume-takes-a-replica-from-before](resume-takes-a-replica-from-before.md) | A resume took a replica from before the snapshot | **partly open** |
 | [resume-takes-an-older-root-disk](resume-takes-an-older-root-disk.md) | A resume took an older root disk beside a `--disk` | mended |
 | [resume-takes-the-old-servers](resume-takes-the-old-servers.md) | A resume takes the old servers, although new ones are named | mended |
 | [resume-waits-for-a-hung-disk](resume-waits-for-a-hung-disk.md) | `resume` waited for one hung disk | mended |
 | [resume-without-room-ends-nodes](resume-without-room-ends-nodes.md) | `resume` ends nodes whose folders lack room for a second parity | mended |
 | [resumed-guest-keeps-one-parity](resumed-guest-keeps-one-parity.md) | A resumed guest never gets its second parity back | mended |
 | [resumed-run-swallows-the-list](resumed-run-swallows-the-list.md) | A resumed run swallows the list of a `while read` loop | mended |
-| [returning-third-stops-the-guest](returning-third-stops-the-guest.md) | The return of a third node stops a guest that ran on two | **open** |
+| [returning-third-stops-the-guest](returning-third-stops-the-guest.md) | The return of a third node stops a guest that ran on two | mended |
 | [rewritten-container-stays-old](rewritten-container-stays-old.md) | A rewritten archive gave the old container | mended |
+| [rewritten-file-stops-cp](rewritten-file-stops-cp.md) | `cp` stops at a file that is being rewritten | mended |
 | [riscv-container-called-emulated](riscv-container-called-emulated.md) | A container for RISC-V was called emulated | mended |
 | [rolling-upgrade-stalls-idle-guest](rolling-upgrade-stalls-idle-guest.md) | A rolling upgrade stalls an idle guest of 384 vCPUs | **open** |
 | [run-swallows-unread-stdin](run-swallows-unread-stdin.md) | `run` swallowed the list of a `while read` loop | mended |
+| [same-descriptor-repeats-stdin](same-descriptor-repeats-stdin.md) | With `--new-stdin`, the same open file is read again | mended |
 | [same-pipe-dies-after-the-client](same-pipe-dies-after-the-client.md) | A pipe that died after its client passed for ended | mended |
-| [script-goes-on-after-ctrl-c](script-goes-on-after-ctrl-c.md) | A script goes on after Ctrl-C has ended its `run` | **open** |
+| [saving-nodes-desert-a-live-guest](saving-nodes-desert-a-live-guest.md) | Nodes leave a guest that is being saved, although it could go on | mended |
+| [saving-pair-takes-no-node](saving-pair-takes-no-node.md) | A pair that loses a member in a suspension takes no new node | mended |
+| [script-goes-on-after-ctrl-c](script-goes-on-after-ctrl-c.md) | A script goes on after Ctrl-C has ended its `run` | mended |
+| [script-on-the-path-is-not-found](script-on-the-path-is-not-found.md) | A script on the PATH is called missing | mended |
 | [script-with-crlf-is-not-found](script-with-crlf-is-not-found.md) | A script with CRLF was called missing | mended |
-| [second-eviction-stops-the-log](second-eviction-stops-the-log.md) | A second eviction among four nodes stops the log | **open** |
+| [second-eviction-stops-the-log](second-eviction-stops-the-log.md) | A second eviction among four nodes stopped the log | mended |
 | [second-slurm-job-suspends-the-first](second-slurm-job-suspends-the-first.md) | A second Slurm job suspends the guest of the first | mended |
+| [setsid-command-joins-its-sibling](setsid-command-joins-its-sibling.md) | A command of the job that has its own session joins another | mended |
 | [share-misses-mapped-writes](share-misses-mapped-writes.md) | A shared file that was written through a mapping kept its old bytes | mended |
 | [share-misses-writes-in-one-second](share-misses-writes-in-one-second.md) | A shared file that was rewritten within a second kept its old bytes | mended |
 | [shared-container-goes-stale](shared-container-goes-stale.md) | A shared container went stale | mended |
@@ -430,7 +467,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [sigterm-after-two-losses-loses-the-guest](sigterm-after-two-losses-loses-the-guest.md) | One SIGTERM after two deaths loses the guest | mended |
 | [sigterm-cuts-piped-input](sigterm-cuts-piped-input.md) | The end of a dead pipe overtook SIGTERM | mended |
 | [sigterm-in-a-freeze-hangs-the-failover](sigterm-in-a-freeze-hangs-the-failover.md) | A SIGTERM in a freeze hangs the failover | mended |
-| [sigterm-lost-after-a-closed-pipe](sigterm-lost-after-a-closed-pipe.md) | SIGTERM never reaches a job whose reader has gone | **open** |
+| [sigterm-lost-after-a-closed-pipe](sigterm-lost-after-a-closed-pipe.md) | SIGTERM never reaches a job whose reader has gone | mended |
 | [slow-discard-passes-for-a-hang](slow-discard-passes-for-a-hang.md) | A long discard passed for a hung disk | mended |
 | [slow-parity-disk-costs-its-node](slow-parity-disk-costs-its-node.md) | A slow disk under the second parity costs its node | mended |
 | [slurm-cannot-resume-open-stdin](slurm-cannot-resume-open-stdin.md) | The Slurm script could not resume a job whose stdin was open | mended |
@@ -442,56 +479,66 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [slurm-spends-a-snapshot-in-vain](slurm-spends-a-snapshot-in-vain.md) | The Slurm script spends a snapshot, and then kills its guest | mended |
 | [small-joiner-blocks-every-drain](small-joiner-blocks-every-drain.md) | A smaller joiner keeps all other nodes from being drained | mended |
 | [small-mistakes-of-input](small-mistakes-of-input.md) | Five small ways to a wrong input, lost output or a misleading message | mended |
+| [snapshot-silences-a-resumed-pair](snapshot-silences-a-resumed-pair.md) | Its own snapshot silences a guest that is resumed on two nodes | **open** |
 | [sound-images-misread](sound-images-misread.md) | Three sound images were misread | mended |
 | [sparse-layer-refused](sparse-layer-refused.md) | A layer with a sparse file or a global header was called damaged | mended |
-| [staggered-shutdown-loses-a-tight-guest](staggered-shutdown-loses-a-tight-guest.md) | Shutting servers down in turn loses a tight guest | **open** |
+| [staggered-shutdown-loses-a-tight-guest](staggered-shutdown-loses-a-tight-guest.md) | Shutting servers down in turn loses a tight guest | mended |
 | [starved-cores](starved-cores.md) | Stalls and lockup reports on cores that the host takes away | **open** |
-| [steady-caller-is-cut-off](steady-caller-is-cut-off.md) | A slow caller is cut off at a job's end | **open** |
+| [steady-caller-is-cut-off](steady-caller-is-cut-off.md) | A slow caller is cut off at a job's end | mended |
 | [stop-between-stamps-refuses-the-disk](stop-between-stamps-refuses-the-disk.md) | A forced stop between two stamps refuses the disk | mended |
 | [stop-by-key-drops-held-output](stop-by-key-drops-held-output.md) | `stop --config` discarded output that nobody had read | mended |
 | [stop-cuts-a-released-guests-power](stop-cuts-a-released-guests-power.md) | A plain `stop` cut the power of another build's job | mended |
-| [stop-misses-moved-folders](stop-misses-moved-folders.md) | Only `resume` finds folders that have moved | **open** |
+| [stop-misses-moved-folders](stop-misses-moved-folders.md) | Only `resume` finds folders that have moved | mended |
 | [stop-needs-a-route-beside-its-client](stop-needs-a-route-beside-its-client.md) | `stop` needed a route to the nodes, although the guest had a client | mended |
-| [stranger-calls-a-forwarded-port](stranger-calls-a-forwarded-port.md) | Any local user could call a forwarded port | mended |
+| [stranger-calls-a-forwarded-port](stranger-calls-a-forwarded-port.md) | Any local user could call a forwarded port | **partly open** |
 | [stranger-locks-out](stranger-locks-out.md) | Another user's lock on `--out` hangs a run | mended |
 | [strangers-generation](strangers-generation.md) | Another user's generation was believed | mended |
 | [strangers-link-in-an-input](strangers-link-in-an-input.md) | Another user's link gave the guest the user's private files | mended |
 | [strangers-record-blocks-recovery](strangers-record-blocks-recovery.md) | Another user's `run.json` hung a recovery | mended |
 | [strangers-record-hangs-list](strangers-record-hangs-list.md) | Another user's pipe hung `list` | mended |
 | [summary-lacks-a-silent-node](summary-lacks-a-silent-node.md) | `--summary` left out a silent member unnoticed | mended |
+| [survivor-refuses-recover-disk](survivor-refuses-recover-disk.md) | `recover-disk` refuses the last copy once the other of a pair is evicted | mended |
 | [suspend-crawls-after-a-spill](suspend-crawls-after-a-spill.md) | `suspend` crawls once a guest has spilled | mended |
 | [suspend-during-resume-does-nothing](suspend-during-resume-does-nothing.md) | `suspend` during a `resume` exited with 0 while the guest ran | mended |
-| [suspend-halts-a-renamed-run](suspend-halts-a-renamed-run.md) | A failed suspension halts a run whose folder was renamed | **open** |
-| [suspended-guest-called-frozen](suspended-guest-called-frozen.md) | A suspended guest is called frozen while a lost server is silent | **open** |
+| [suspend-halts-a-renamed-run](suspend-halts-a-renamed-run.md) | A failed suspension halts a run whose folder was renamed | mended |
+| [suspended-guest-called-frozen](suspended-guest-called-frozen.md) | A suspended guest is called frozen while a lost server is silent | mended |
 | [swapped-folder-mixes-versions](swapped-folder-mixes-versions.md) | A shared folder that was swapped gave files of two versions | mended |
 | [swapped-link-mixes-versions](swapped-link-mixes-versions.md) | A swapped folder with another link passed for a copy | mended |
 | [swapped-parent-mixes-versions](swapped-parent-mixes-versions.md) | A folder below a swapped one passed for the same | mended |
-| [taken-port-blocks-attach](taken-port-blocks-attach.md) | A forwarded port that is taken blocks `attach` | **open** |
+| [taken-port-blocks-attach](taken-port-blocks-attach.md) | A forwarded port that is taken blocks `attach` | mended |
 | [terminal-cuts-a-piped-line](terminal-cuts-a-piped-line.md) | `exec --tty` cut a long piped line | mended |
 | [testing-a-changed-file-stops-client](testing-a-changed-file-stops-client.md) | Testing a shared file that changes stops the client | mended |
 | [thaw-smears-a-recovered-disk](thaw-smears-a-recovered-disk.md) | A guest that thawed during a recovery gave a disk that never was | mended |
 | [ticks-queue-behind-slow-slices](ticks-queue-behind-slow-slices.md) | Threads that miss the host's cache all but hang a crowded kernel | **open** |
-| [touched-container-loses-its-files](touched-container-loses-its-files.md) | A `chmod` of its archive makes a container lose its files | **open** |
+| [touched-container-loses-its-files](touched-container-loses-its-files.md) | A `chmod` of its archive makes a container lose its files | mended |
 | [two-losses-freeze-a-tight-guest](two-losses-freeze-a-tight-guest.md) | Two losses freeze a tight guest that was said to survive them | mended |
 | [two-stale-folders-pass-for-proof](two-stale-folders-pass-for-proof.md) | Two stale folders of four passed for proof | mended |
 | [typing-stops-a-background-run](typing-stops-a-background-run.md) | Typing stopped a run in the background | mended |
-| [unlimited-stack-fails-a-fork](unlimited-stack-fails-a-fork.md) | An unlimited stack keeps an x86-64 program from forking | **open** |
+| [unlimited-stack-fails-a-fork](unlimited-stack-fails-a-fork.md) | An unlimited stack keeps an x86-64 program from forking | mended |
 | [unlimited-stack-is-small](unlimited-stack-is-small.md) | An unlimited stack is small for x86-64 programs | mended |
 | [unmounted-proc-ends-emulation](unmounted-proc-ends-emulation.md) | Unmounting a copy of `/proc` ended all emulation | mended |
 | [unmounted-share-looks-empty](unmounted-share-looks-empty.md) | A share that was not mounted again looked empty | mended |
 | [unpadded-layer-refused](unpadded-layer-refused.md) | A layer with no padding was refused | mended |
+| [unread-errors-land-in-stdout](unread-errors-land-in-stdout.md) | Unread stderr comes back as stdout | mended |
+| [unread-output-deafens-attach](unread-output-deafens-attach.md) | Saved output makes `attach` deaf to signals | mended |
 | [unreadable-parity-hangs-a-drain](unreadable-parity-hangs-a-drain.md) | A disk that fails reads hangs a drain | mended |
 | [unreadable-parity-hangs-a-shutdown](unreadable-parity-hangs-a-shutdown.md) | A disk that fails reads hangs a shutdown | mended |
 | [unreadable-parity-is-made-for-ever](unreadable-parity-is-made-for-ever.md) | A disk that fails reads gets the second parity for ever | mended |
 | [unsearchable-folder-stops-client](unsearchable-folder-stops-client.md) | A folder that could not be searched stopped the client | mended |
 | [updated-layout-runs-the-old-image](updated-layout-runs-the-old-image.md) | An OCI layout that was updated still runs its old image | mended |
+| [upgrade-breaks-a-shared-link](upgrade-breaks-a-shared-link.md) | An upgrade breaks a share's link to an input | mended |
+| [upgrade-hides-a-files-growth](upgrade-hides-a-files-growth.md) | A shared file that was open during an upgrade never grows | mended |
+| [upgrade-takes-an-empty-share](upgrade-takes-an-empty-share.md) | After an upgrade, an empty folder passes for the share | mended |
 | [used-container-keeps-a-socket](used-container-keeps-a-socket.md) | A container on a `--disk` kept a socket at `etc/hosts` | mended |
 | [vcpu-on-two-nodes-after-a-repair](vcpu-on-two-nodes-after-a-repair.md) | Two nodes ran one vCPU after a repair | mended |
 | [views-without-end](views-without-end.md) | A refused claim is planned again for ever | mended |
+| [visit-covers-the-jobs-file](visit-covers-the-jobs-file.md) | A joined command covers a file of the job with a hidden share | mended |
+| [visit-fails-the-jobs-move](visit-fails-the-jobs-move.md) | A visit makes the job fail to move a mount | **open** |
 | [visit-sees-half-the-inputs](visit-sees-half-the-inputs.md) | `exec` and `cp` saw a part of the inputs | mended |
 | [waits-never-come-down](waits-never-come-down.md) | Two waits for a bad disk grew, and never came down | mended |
 | [wrappers-change-the-jobs-variables](wrappers-change-the-jobs-variables.md) | Wrappers overwrote a job's variables | mended |
 | [write-passes-a-closed-gate](write-passes-a-closed-gate.md) | A disk write passes a closed gate | mended |
+| [written-file-stops-a-large-cluster](written-file-stops-a-large-cluster.md) | A file that is written beside the nodes' folders stops a large cluster | mended |
 
 ## With their tests among those of the crates
 
