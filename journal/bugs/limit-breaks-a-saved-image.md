@@ -6,6 +6,8 @@
 
 **Cause.** umoci inherits the job's limit, and its runtime reserves about a gigabyte of addresses as it starts.
 
-**Still open.** `become_tool` could lift the limits. Until then, run `in-container FILE true` before setting one.
+**Fix.** The runner's tools run with no limit on address space or data.
 
-**Test.** `tests/defects/programs/limit-breaks-a-saved-image`, which is expected to fail.
+**What is left.** A guest of 48M is still too small for umoci.
+
+**Test.** `tests/defects/programs/limit-breaks-a-saved-image`.

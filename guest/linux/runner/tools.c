@@ -5,6 +5,7 @@
 #include <sched.h>
 #include <signal.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -22,6 +23,10 @@ static _Noreturn void become_tool(const struct tool *tool) {
     if ((tool->needs_guests_root && setns(syscall(SYS_pidfd_open, 1, 0), CLONE_NEWNS) != 0) ||
         dup2(open("/dev/null", O_RDONLY), STDIN_FILENO) < 0 || (tool->output >= 0 && dup2(tool->output, tool->output_as) < 0))
         err(1, "cannot prepare for %s", tool->arguments[0]);
+    // A job's limits are for its own programs. Only root can lift them.
+    struct rlimit none = {RLIM_INFINITY, RLIM_INFINITY};
+    setrlimit(RLIMIT_AS, &none);
+    setrlimit(RLIMIT_DATA, &none);
     execve(tool->arguments[0], tool->arguments, tool->variables ?: (char *[]){NULL});
     err(1, "cannot run %s", tool->arguments[0]);
 }
