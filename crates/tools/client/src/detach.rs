@@ -127,11 +127,8 @@ pub(crate) fn attach(state: &StateFolder) -> Result<u8, Error> {
         _ => start_background_client(state)?,
     }
     check_for_copy(state)?;
-    let outlets = open_outlets(state, Kind::Job, |name| shown_record(state, name))?;
-    let follow = |(name, outlet): (_, Outlet)| Ok((Tail::follow(state, name, outlet.offset())?, outlet));
-    let outputs = STREAMS.into_iter().zip(outlets).map(follow).collect::<Result<Vec<_>, Error>>()?;
     let ((done, outcome), followed) = (mpsc::channel(), state.clone());
-    thread::spawn(move || done.send(pass_on_logs(&followed, outputs)));
+    thread::spawn(move || done.send(pass_on_logs(&followed)));
     let mut held: Option<HeldSignal> = None;
     loop {
         for signal in signals.pending() {
@@ -162,7 +159,10 @@ pub(crate) fn attach(state: &StateFolder) -> Result<u8, Error> {
 }
 
 /// Waits for the reader for as long as that likes, and returns once the background client has gone.
-fn pass_on_logs(state: &StateFolder, mut outputs: Vec<(Tail, Outlet)>) -> Result<(), Error> {
+fn pass_on_logs(state: &StateFolder) -> Result<(), Error> {
+    let outlets = open_outlets(state, Kind::Job, |name| shown_record(state, name))?;
+    let follow = |(name, outlet): (_, Outlet)| Ok((Tail::follow(state, name, outlet.offset())?, outlet));
+    let mut outputs = STREAMS.into_iter().zip(outlets).map(follow).collect::<Result<Vec<_>, Error>>()?;
     loop {
         let is_last_look = !has_background_client(state);
         let mut has_news = false;
