@@ -364,7 +364,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [last-parity-goes-unsaid](last-parity-goes-unsaid.md) | The client does not always say that the guest is on its last parity | mended |
 | [last-parity-is-not-saved](last-parity-is-not-saved.md) | A snapshot left out the last parity | mended |
 | [lent-hart-runs-twice](lent-hart-runs-twice.md) | A lent hart's work was done twice | mended |
-| [limit-breaks-a-saved-image](limit-breaks-a-saved-image.md) | A limit on address space keeps a saved image from opening | mended |
+| [limit-breaks-a-saved-image](limit-breaks-a-saved-image.md) | A limit on address space keeps a saved image from opening | **partly open** |
 | [link-name-reaches-the-terminal](link-name-reaches-the-terminal.md) | A link's name reached the terminal raw | mended |
 | [link-outlives-its-container](link-outlives-its-container.md) | A link gave the guest's file once its container was gone | mended |
 | [link-to-a-containers-mount-is-empty](link-to-a-containers-mount-is-empty.md) | A link to a command's own mount gave an empty folder | mended |
@@ -429,7 +429,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [result-holds-its-own-copy](result-holds-its-own-copy.md) | A result that holds its own copy | mended |
 | [results-ignore-umask-and-group](results-ignore-umask-and-group.md) | Results ignored the umask and the folder's group | mended |
 | [resume-adopts-an-older-replica](resume-adopts-an-older-replica.md) | `resume` went on with an older replica | mended |
-| [resume-lacks-unprotected-output](resume-lacks-unprotected-output.md) | A suspended guest cannot be given `--unprotected-output` | mended |
+| [resume-lacks-unprotected-output](resume-lacks-unprotected-output.md) | A suspended guest cannot be given `--unprotected-output` | **partly open** |
 | [resume-takes-a-replica-from-before](resume-takes-a-replica-from-before.md) | A resume took a replica from before the snapshot | **partly open** |
 | [resume-takes-an-older-root-disk](resume-takes-an-older-root-disk.md) | A resume took an older root disk beside a `--disk` | mended |
 | [resume-takes-the-old-servers](resume-takes-the-old-servers.md) | A resume takes the old servers, although new ones are named | mended |
@@ -443,7 +443,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [riscv-container-called-emulated](riscv-container-called-emulated.md) | A container for RISC-V was called emulated | mended |
 | [rolling-upgrade-stalls-idle-guest](rolling-upgrade-stalls-idle-guest.md) | A rolling upgrade stalls an idle guest of 384 vCPUs | **open** |
 | [run-swallows-unread-stdin](run-swallows-unread-stdin.md) | `run` swallowed the list of a `while read` loop | mended |
-| [same-descriptor-repeats-stdin](same-descriptor-repeats-stdin.md) | With `--new-stdin`, the same open file is read again | mended |
+| [same-descriptor-repeats-stdin](same-descriptor-repeats-stdin.md) | With `--new-stdin`, the same open file is read again | **partly open** |
 | [same-pipe-dies-after-the-client](same-pipe-dies-after-the-client.md) | A pipe that died after its client passed for ended | mended |
 | [saving-nodes-desert-a-live-guest](saving-nodes-desert-a-live-guest.md) | Nodes leave a guest that is being saved, although it could go on | mended |
 | [saving-pair-takes-no-node](saving-pair-takes-no-node.md) | A pair that loses a member in a suspension takes no new node | mended |
