@@ -7,9 +7,9 @@ A job that keeps `/run/containers` on its `--disk` gets the same, and did so bef
 
 **Cause.** `may_mean_a_containers_file` takes any failure to find `/run/containers/entered` for its absence, and a path through a [covered folder](kept-disk-empties-a-mounted-folder.md) now fails. In the second case that file is on the other disk, and `cover` does not mark its folder.
 
-**Fix.** The notes are now `/.spanvm-entered`, which no mount on a folder hides. Older disks are still read by the old name.
-A first fix had `salvage` doubt a covered `/run`. But `--out` had the same bug, after such a mount or an `rm -r /run/containers`.
+**Fix.** The runner's notes are now in `/.spanvm`. Older disks are still read by the old name.
+A first fix had `salvage` doubt a covered `/run`. But `--out` had the same bug, after such a mount or an `rm -r /run/containers`. And a later `in-container` lacked the inputs outside `/job`, and its mounts were neither held nor joined.
 
-**Cost.** One hidden file in the guest's `/`.
+**Cost.** One hidden folder in the guest's `/`.
 
-**Test.** `tests/defects/results/mount-on-run-hides-a-container`, and `mount-on-run-spoils-the-results` beside it.
+**Test.** `tests/defects/results/mount-on-run-hides-a-container`, and `mount-on-run-spoils-the-results` beside it, and `programs/mount-on-run-loses-the-commands-mounts`.

@@ -18,9 +18,9 @@
 #include "container.h"
 
 // Two links, whose targets are the command's process number and its root, and the mount point of its namespace.
-#define PROCESS CONTAINERS "/command-process"
-#define ROOT CONTAINERS "/command-root"
-#define MOUNTS CONTAINERS "/command-mounts"
+#define PROCESS NOTES "/command-process"
+#define ROOT NOTES "/command-root"
+#define MOUNTS NOTES "/command-mounts"
 
 // What a visit fetches. NULL in process 1.
 static const char *fetched_path;

@@ -56,6 +56,7 @@ static void add_note(const char *new) {
     require(has_notes(), ENTERED);
     if (is_listed(notes, notes_bytes, "", new))
         return;
+    make_parents(ENTERED);
     int file = open(ENTERED, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644);
     require(file >= 0 && write_all(file, new, strlen(new) + 1) && close(file) == 0, ENTERED);
 }

@@ -14,13 +14,15 @@
 
 #define COPY_BYTES (32 << 10)
 #define RESULTS "/job/out"
+// The runner's notes are not in /run, which a job may clear or mount over.
+#define NOTES "/.spanvm"
 // The paths of the inputs and shares that lie outside /job, each ended by a zero.
-#define INPUT_LIST "/run/spanvm-inputs"
+#define INPUT_LIST NOTES "/inputs"
 // Where open-container and emulate-x86-64 unpack.
 #define CONTAINERS "/run/containers"
 #define EMULATOR "/usr/lib/spanvm/x86-64"
-// What the commands in containers have been shown. It is in no folder that a job may clear or mount over.
-#define ENTERED "/.spanvm-entered"
+// What the commands in containers have been shown.
+#define ENTERED NOTES "/entered"
 
 // How far the job has got. A guest with a shell on its console has no job.
 enum stage { NO_JOB, STAGING, RUNNING, ENDED };

@@ -26,7 +26,7 @@ const MOST_UNREAD: usize = 100_000;
 /// The sticky bit and no rights, as in `guest/linux/runner/record.h`.
 const MOUNT_POINT_MODE: u32 = 0o1000;
 /// One exists once a command has entered a container: the first as in `guest/linux/runner/runner.h`, the second on older disks.
-const ENTERED: [&[u8]; 2] = [b"/.spanvm-entered", b"/run/containers/entered"];
+const ENTERED: [&[u8]; 2] = [b"/.spanvm/entered", b"/run/containers/entered"];
 const IN_DOUBT: &str = "a link on the way to it may mean a container's file, and not the guest's";
 const SHARED: &str = "it was shared from the host, and is not on the disk";
 const LESSER: &str = "the disk has only a part of the file that it would replace, which is left as it is";
