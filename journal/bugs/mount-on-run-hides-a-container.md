@@ -8,7 +8,7 @@ A job that keeps `/run/containers` on its `--disk` gets the same, and did so bef
 **Cause.** `may_mean_a_containers_file` takes any failure to find `/run/containers/entered` for its absence, and a path through a [covered folder](kept-disk-empties-a-mounted-folder.md) now fails. In the second case that file is on the other disk, and `cover` does not mark its folder.
 
 **Fix.** The runner's notes are now in `/.spanvm`. Older disks are still read by the old name.
-A first fix had `salvage` doubt a covered `/run`. But `--out` had the same bug, after such a mount or an `rm -r /run/containers`. And a later `in-container` lacked the inputs outside `/job`, and its mounts were neither held nor joined.
+A first fix had `salvage` doubt a covered `/run`. But `--out` had the same bug, after such a mount or an `rm -rf /run/*`. And a later `in-container` lacked the inputs outside `/job`, and its mounts were neither held nor joined.
 
 **Cost.** One hidden folder in the guest's `/`.
 
