@@ -14,6 +14,11 @@
 
 A review of the changed tests found the earlier changes as strict as what they replaced, but for [`open-when-starved`](bugs/starved-cores.md), which stays.
 Of its seven other objections, these stay: `returning-third-stops-the-guest` no longer has full folders, `stdout-on-two-nodes` allows 60 s for `evict` and a new node, and the simulator's operator gives a pair a node along with room.
+A second review found three scripts of unread output eased when that fix was undone. The first of them is kept as `hangup-leaves-a-gap`, an expected failure.
+Three more cover a little less than they first did: `unread-output-deafens-attach`, `mount-on-run-spoils-the-results`, and a test of a stdin with no record in `stored.rs`.
+
+No review has tried the fixes that followed the last three rows, those to upgrades, `evict` and `drain`, a stuck parity, or a pair's loss while a third node joins.
+The review of pairs did not reach a second eviction, SIGTERM on small folders, long repairs or the notes of a snapshot.
 
 ## The main job
 
@@ -51,3 +56,8 @@ The medians are 5 to 6% apart, and the ranges overlap.
 - A five-node guest of 0.1.0 keeps one parity after `resume`.
 - umoci refuses two odd layers that f15e914 opened: a hard link to itself, and a folder with no entry over a lower file.
 - Opening a shared folder of 20,000 files takes 15 ms, and took 0.8.
+
+These come from reading the last fixes, and each could end with status 0:
+- In a guest that f15e914 suspended, `exec` in a `while read` loop swallows the list, as it did then.
+- After an upgrade, one untouched file vouches for a whole share, even if a mount below it is missing.
+- `cp` passes over a container's mount that it cannot adopt, if that lies below the path or the path is relative.

@@ -16,6 +16,6 @@ Holding back the acknowledgment would need a count of our own bytes in the pipe,
 
 **Cost.** Those bytes are lost, but for a detached job. In a shared pipe they may be another writer's, and the status is 125 all the same. A client behind a reader that takes nothing leaves 2 s later.
 
-**Test.** `tests/defects/results/hangup-loses-unread-output`.
+**Test.** `tests/defects/results/hangup-loses-unread-output` asks for the 125. `hangup-leaves-a-gap` beside it asks for exact output, as P30 does, and is an expected failure.
 
-**Left.** What a reader had read and not written dies with it. The pipe's bytes are lost with no record if the client is killed too, or if the reader dies over 2 s later.
+**Left.** What a reader had read and not written dies with it. The pipe's bytes are lost with no record if the client is killed too, or if the reader dies over 2 s later. If the reader of a detached job's `attach` dies by itself, the next `attach` skips them and exits with 0.
