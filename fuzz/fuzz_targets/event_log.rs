@@ -62,6 +62,8 @@ fn status() -> GuestStatus {
         leader: None,
         roster: Roster { view, ..Roster::default() },
         awaited: Vec::new(),
+        abandoned: None,
+        outlivable: None,
         failovers: 1,
         history: vec!["node 3 is silent".into()],
         rollback: Some(Rollback { view, epoch, work_lost: Default::default() }),
