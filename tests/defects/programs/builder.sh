@@ -3,6 +3,9 @@ tree=${spanvm%/target/*} builder=installed/share/spanvm/builder
 mkdir -p installed/bin $builder cache/spanvm && cp "$spanvm" installed/bin || exit 2
 cp -r "$tree"/guest/linux/{build*,*.sh,installer,overlay} $builder || exit 2
 printf '#!/bin/sh\necho "%s"\n' "$SPANVM_IMAGE" | install /dev/stdin $builder/find-kernel
-cp -a "${XDG_CACHE_HOME:-$HOME/.cache}"/spanvm/{packages,readers,x86}-* cache/spanvm || exit 2
+# Another script may be making an entry.
+for entry in "${XDG_CACHE_HOME:-$HOME/.cache}"/spanvm/{packages,readers,x86}-*; do
+    [[ $entry = *.scratch ]] || cp -a "$entry" cache/spanvm || exit 2
+done
 export XDG_CACHE_HOME=${folder:?}/cache
 spanvm=$folder/installed/bin/spanvm
