@@ -469,7 +469,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [sigterm-in-a-freeze-hangs-the-failover](sigterm-in-a-freeze-hangs-the-failover.md) | A SIGTERM in a freeze hangs the failover | mended |
 | [sigterm-lost-after-a-closed-pipe](sigterm-lost-after-a-closed-pipe.md) | SIGTERM never reaches a job whose reader has gone | mended |
 | [slow-discard-passes-for-a-hang](slow-discard-passes-for-a-hang.md) | A long discard passed for a hung disk | mended |
-| [slow-parity-disk-costs-its-node](slow-parity-disk-costs-its-node.md) | A slow disk under the second parity costs its node | mended |
+| [slow-parity-disk-costs-its-node](slow-parity-disk-costs-its-node.md) | A slow disk under the second parity costs its node | **open** |
 | [slurm-cannot-resume-open-stdin](slurm-cannot-resume-open-stdin.md) | The Slurm script could not resume a job whose stdin was open | mended |
 | [slurm-kills-a-detached-job](slurm-kills-a-detached-job.md) | The Slurm script kills a detached job, and exits with 0 | mended |
 | [slurm-kills-a-waiting-guest](slurm-kills-a-waiting-guest.md) | The Slurm script kills a guest that waits for its client | mended |

@@ -11,3 +11,10 @@
 **Cost.** That asks 1 MiB/s of a small node's disk, and 16 MiB/s of the largest's. Workers still wait for a disk that is faster than that.
 
 **Test.** `tests/defects/protection/slow-parity-disk-costs-its-node`.
+
+## Still open
+
+The script failed once in `make test`, and then in two runs of eight beside other tests, so it is an expected failure again. The node's log shows that it was dropped before its disk was called stuck.
+From reading: each wait for the backlog is short, but a worker appends many blocks in a row, and a disk that takes a quarter of the backlog each second is never given up. So the waits add up to more than a node may be silent.
+
+No fix was built. A shorter patience would cost sound disks their parity at every hiccup. The worker should wait between its batches, with no lock, and go on with its heartbeats.
