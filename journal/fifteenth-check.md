@@ -41,6 +41,23 @@ In turn on a quiet machine of 32 cores:
 
 The medians are 5 to 6% apart, and the ranges overlap.
 
+## The outside check
+
+All scenarios ran on 79f2a780 with seed 718305, on four cores each, beside other tests on the machine's other eight. Of the promises, 154 held through 326 faults, and 12 broke. None of those is about a wrong answer or a lost write, and P4 now holds.
+
+| Broken | How |
+|---|---|
+| P20, P21, P23, P24 | [A node that stayed silent, and a hung worker that went unnoticed](bugs/node-stays-silent-after-a-stop.md). |
+| P93 | `status` took 8 s. That came from [a fix](bugs/suspended-guest-called-frozen.md), and is mended. |
+| P94, P140 | A disk that hangs or fills under spilled pages, for up to 18 s. |
+| P8, P11, P12, P13, P20, P153 | Waits of 5.2 to 9.0 s. |
+
+## The whole of CI
+
+A first run stopped at a fuzz target that no longer compiled. The second passed all but three scripts, and so did not reach the demo, which passed by itself.
+Two had races in their set-up: `cp-mixes-two-versions`, whose job can miss the reading, and `image-size-fills-the-host`, which copied another build's scratch folder. Their changes have had no review.
+The third is [a bug that is open again](bugs/slow-parity-disk-costs-its-node.md#still-open).
+
 ## Old suspicions
 
 - **abyss's 124 other 31-mers on *E. coli*** are its own. Three runs under QEMU with the same reads each gave 99.93% and 124, as does the native program. Counts were compared, and not sets. idba under QEMU gives 99.12% and none, and was not run again on spanvm.

@@ -394,6 +394,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [moved-project-is-made-anew](moved-project-is-made-anew.md) | `resume` made a moved project's old folder anew | mended |
 | [moved-stdin-is-refused](moved-stdin-is-refused.md) | A copy of the file on stdin is refused | mended |
 | [next-run-erases-detached-output](next-run-erases-detached-output.md) | The next run erased a detached job's output | mended |
+| [node-stays-silent-after-a-stop](node-stays-silent-after-a-stop.md) | A node stayed silent after a stop, and another went unnoticed | **partly open** |
 | [older-build-freezes-the-guest](older-build-freezes-the-guest.md) | A stranger's unreadable message undid an epoch | mended |
 | [older-node-fails-a-suspend](older-node-fails-a-suspend.md) | One node of an older release fails a `suspend` that worked | mended |
 | [older-root-disk-passes-beside-a-disk](older-root-disk-passes-beside-a-disk.md) | A root disk that was put back in use passed beside a `--disk` | mended |

@@ -8,6 +8,6 @@
 
 **Fix.** If every last known member answers without the guest, `status` and `exec` look for a whole snapshot, whoever else is silent.
 
-**Cost.** In that case they wait up to five seconds more for the silent server.
+**Cost.** One more call to each member. A first fix asked the silent server too, and the outside check caught `status` taking 8 s.
 
 **Test.** `tests/defects/cluster/suspended-guest-called-frozen`.

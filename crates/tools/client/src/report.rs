@@ -114,9 +114,10 @@ impl Subject {
                 let is_lost = survey.has_lost(run.id)
                     && state.run().is_ok_and(|run| run.stage == Stage::Started || run.is_lost);
                 match is_lost {
-                    _ if (is_lost || survey.may_have_moved || survey.have_all_left(&state.roster()))
-                        && Snapshot::exists(state, &run, is_lost)? =>
-                    {
+                    _ if (is_lost || survey.may_have_moved) && Snapshot::exists(state, &run, is_lost)? => {
+                        suspended()
+                    }
+                    _ if survey.have_all_left(&state.roster()) && Snapshot::is_with_members(state, &run)? => {
                         suspended()
                     }
                     true if survey.witnesses.were_all_stopped() => stopped(),

@@ -74,6 +74,12 @@ impl Snapshot {
         }
     }
 
+    /// Whether the last known members have a whole one. No other server is waited for.
+    pub fn is_with_members(state: &StateFolder, run: &Run) -> Result<bool, Error> {
+        let nodes = if run.is_local() { run.nodes.clone() } else { Nodes::Cluster(Vec::new()) };
+        Self::exists(state, &Run { nodes, ..run.clone() }, false)
+    }
+
     /// Whether ending the run might throw a snapshot away. The folder may not know of it, and nodes that are silent may come back.
     pub fn may_hold_guest(state: &StateFolder, run: &Run) -> Result<bool, Error> {
         if run.stage != Stage::Started {

@@ -103,7 +103,7 @@ impl Target {
                 None if survey.may_have_members() => {
                     if let Subject::State(state) = &self.subject
                         && survey.have_all_left(&state.roster())
-                        && Snapshot::exists(state, &state.run()?, false)?
+                        && Snapshot::is_with_members(state, &state.run()?)?
                     {
                         return Err(Error::Suspended(state.path().to_owned()));
                     }
