@@ -66,4 +66,4 @@ pub use sparse::{Extent, Extents};
 pub use stamp::{FlushNumber, Stamp};
 pub use storage::{Damage, Edit, Seal, Span, Storage, ViewRecord};
 pub use transfer::{Export, Import, Target};
-pub use whereabouts::Whereabouts;
+pub use whereabouts::{Whereabouts, name_of};

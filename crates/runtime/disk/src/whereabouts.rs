@@ -36,7 +36,8 @@ impl Whereabouts {
     }
 }
 
-fn name_of(folder: &File) -> Option<PathBuf> {
+/// What the kernel calls an open folder now. If it was removed or unmounted, that name leads elsewhere.
+pub fn name_of(folder: &File) -> Option<PathBuf> {
     fs::read_link(format!("/proc/self/fd/{}", folder.as_raw_fd())).ok()
 }
 

@@ -9,7 +9,7 @@ use std::env;
 use std::fs::{self, File};
 use std::io::{self, PipeWriter, Read, Write};
 use std::net::TcpListener;
-use std::os::fd::{FromRawFd, IntoRawFd, RawFd};
+use std::os::fd::{AsFd, FromRawFd, IntoRawFd, RawFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process;
@@ -36,6 +36,8 @@ pub struct Heritage {
     pub(crate) has_left_copy: bool,
     /// The device and inode of the folder that the process is confined to.
     folder: (u64, u64),
+    /// That folder as the last life had it open, until it is found.
+    open_folder: Option<RawFd>,
     /// The pipe that has `has_left_copy` and the key, until it is read.
     pipe: Option<RawFd>,
 }
@@ -55,7 +57,8 @@ impl Heritage {
             Some(_) => Confinement::none(format!("this node is not confined, since {UNCONFINED} is set")),
             None => confine(&options.state),
         };
-        Ok(Self { pid: process::id(), options, confinement, has_left_copy: false, folder, pipe: None })
+        let (pid, open_folder, pipe) = (process::id(), None, None);
+        Ok(Self { pid, options, confinement, has_left_copy: false, folder, open_folder, pipe })
     }
 
     /// Reads the pipe, and returns the key that the last life had.
@@ -69,20 +72,30 @@ impl Heritage {
         Keys::read_from(pipe)
     }
 
-    /// Only a new process can use a folder that was removed and made again, or that has had another disk mounted on it.
-    pub(crate) fn check_folder(&self) -> Result<(), NodeError> {
-        let is_replaced = match identity(&self.options.state) {
-            Ok(folder) => folder != self.folder,
-            Err(error) => error.kind() == io::ErrorKind::NotFound,
+    /// Follows a folder that was renamed, unless another has taken its name. Only a new process can use a folder that was
+    /// removed and made again, or that has had another disk mounted on it.
+    #[allow(unsafe_code, reason = "an inherited descriptor has no owner yet")]
+    pub(crate) fn find_folder(&mut self) -> Result<(), NodeError> {
+        // SAFETY: the last life of this very process left it open, and its number is used only once.
+        let open = self.open_folder.take().map(|folder| unsafe { File::from_raw_fd(folder) });
+        let given = &self.options.state;
+        let found = match identity(given) {
+            Ok(folder) => (folder == self.folder).then(|| given.clone()),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                let name = open.as_ref().and_then(spanvm_disk::name_of);
+                name.filter(|name| identity(name).is_ok_and(|folder| folder == self.folder))
+            }
+            Err(_) => Some(given.clone()),
         };
-        if is_replaced { Err(NodeError::FolderReplaced(self.options.state.clone())) } else { Ok(()) }
+        self.options.state = found.ok_or_else(|| NodeError::FolderReplaced(given.clone()))?;
+        Ok(())
     }
 
     /// Settles all that the next life will start from, but for what goes through the pipe.
     pub(crate) fn bequeath(&self) -> io::Result<Bequest> {
         let (reader, pipe) = io::pipe()?;
-        rustix::io::fcntl_setfd(&reader, rustix::io::FdFlags::empty())?;
-        let heritage = Self { pipe: Some(reader.into_raw_fd()), ..self.clone() };
+        let open_folder = File::open(&self.options.state).and_then(leave_open).ok();
+        let heritage = Self { pipe: Some(leave_open(reader)?), open_folder, ..self.clone() };
         let heritage = serde_json::to_string(&heritage).expect("all of it has a form in JSON");
         let variables = env::vars_os().filter(|(name, _)| name != VARIABLE);
         let variables = variables.chain([(VARIABLE.into(), heritage.into())]);
@@ -109,6 +122,12 @@ impl Bequest {
         let error = rustix::stdio::dup2_stdin(&listener).map_or_else(Into::into, |()| self.next_life.begin());
         NodeError::Host("start anew", error)
     }
+}
+
+/// Lets a descriptor outlast `exec`.
+fn leave_open(file: impl AsFd + IntoRawFd) -> io::Result<RawFd> {
+    rustix::io::fcntl_setfd(&file, rustix::io::FdFlags::empty())?;
+    Ok(file.into_raw_fd())
 }
 
 fn identity(folder: &Path) -> io::Result<(u64, u64)> {

@@ -141,7 +141,7 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
 /// Goes on with a node that has executed itself anew.
 pub fn run_later_life(mut heritage: Heritage) -> Result<(), NodeError> {
     heritage.confinement.renew().map_err(|error| NodeError::Host("stay confined", error))?;
-    heritage.check_folder()?;
+    heritage.find_folder()?;
     let keys =
         heritage.take_keys().map_err(|error| NodeError::Host("take the key from its last life", error))?;
     let (listener, me) = prepare(&heritage.options)?;
