@@ -1,4 +1,8 @@
 //! Evicting one member of a pair. The state folder is the third party that keeps the last [`Warrant`], so only one side of a partition goes on.
+//!
+//! A copy or a backup of that folder would not know of a later warrant. So the run's [witnesses](crate::witness) keep it too, and each can refuse.
+
+use std::path::Path;
 
 use spanvm_control::{GuestStatus, Request, folder};
 use spanvm_disk::RunId;
@@ -8,7 +12,7 @@ use spanvm_units::{Member, NodeId};
 
 use crate::maintenance::PATIENCE;
 use crate::target::Target;
-use crate::{Error, StateFolder, Subject, route, say};
+use crate::{Error, Subject, route, say, witness};
 
 /// Whether a member has given up `gone`, and waits for a new node. One that waits for a warrant is sent one.
 pub(crate) fn has_given_up(
@@ -38,7 +42,12 @@ pub(crate) fn has_given_up(
         );
     };
     let next = |last| Warrant::after(last, survivor.id, gone, own.epoch);
-    let Some(warrant) = record(state, target.run, next)? else {
+    let grants = |folder: &Path| record(folder, target.run, next);
+    // Every caller asks in the same order, so of two rivals one is refused before it has barred the other.
+    let is_barred = witness::folders(target.run).any(|folder| matches!(grants(&folder), Ok(false)))
+        || !grants(state.path())?;
+    // With no last one, a warrant ends no later than any folder's record of it.
+    let Some(warrant) = next(None).filter(|_| !is_barred) else {
         return refuse("the other node has been evicted already, so only this one can go on");
     };
     let request = Request::GoOnAlone { run: target.run, warrant };
@@ -46,13 +55,13 @@ pub(crate) fn has_given_up(
     Ok(false)
 }
 
-/// Replaces the run's last warrant, and syncs the new one before anybody sees it.
+/// Replaces a folder's last warrant for the run, and syncs the new one before anybody sees it. Says whether there is a new one.
 fn record(
-    state: &StateFolder,
+    place: &Path,
     run: RunId,
     next: impl FnOnce(Option<Warrant>) -> Option<Warrant>,
-) -> Result<Option<Warrant>, Error> {
-    let (path, lock_path) = (state.path().join("warrant.json"), state.path().join("warrant.lock"));
+) -> Result<bool, Error> {
+    let (path, lock_path) = (place.join("warrant.json"), place.join("warrant.lock"));
     let _lock = loop {
         if let Some(lock) = folder::lock(&lock_path).map_err(Error::file("write", &lock_path))? {
             break lock;
@@ -60,7 +69,7 @@ fn record(
     };
     let last: Option<(RunId, Warrant)> =
         if_present(folder::load_json(&path)).map_err(Error::file("read", &path))?;
-    let Some(warrant) = next(last.filter(|last| last.0 == run).map(|last| last.1)) else { return Ok(None) };
+    let Some(warrant) = next(last.filter(|last| last.0 == run).map(|last| last.1)) else { return Ok(false) };
     folder::save_json_durably(&path, &(run, warrant)).map_err(Error::file("write", &path))?;
-    Ok(Some(warrant))
+    Ok(true)
 }
