@@ -10,4 +10,4 @@ At 10 ms with gathering off, a guest of two vCPUs and 8 GiB had printed nothing 
 
 **Fix.** None was tried beyond that mend, and [those for a spread Linux on such links](spread-on-slow-links.md).
 
-**Test.** `tests/defects/stalls/lockups-at-boot-on-slow-links`, which ends at the first report or after 38 s. With its 32 GiB, one run of two had a report by then, and with 16 GiB two of three.
+**Test.** `tests/defects/stalls/lockups-at-boot-on-slow-links`, which needs the boot to end with no report. With its 32 GiB, one run of two had a report within 38 s, and with 16 GiB two of three.
