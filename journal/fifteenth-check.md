@@ -56,7 +56,7 @@ All scenarios ran on 79f2a780 with seed 718305, on four cores each, beside other
 
 A first run stopped at a fuzz target that no longer compiled. The second passed all but three scripts, and so did not reach the demo, which passed by itself.
 Two had races in their set-up: `cp-mixes-two-versions`, whose job can miss the reading, and `image-size-fills-the-host`, which copied another build's scratch folder. Their changes have had no review.
-The third is [a bug that is open again](bugs/slow-parity-disk-costs-its-node.md#still-open).
+The third is [a bug that is open again](bugs/slow-parity-disk-costs-its-node.md#the-first-fix-was-not-enough).
 
 ## Old suspicions
 

@@ -6,15 +6,31 @@
 
 **Cause.** A worker waited up to a second for each block, so a disk that took any block at all was waited for without end.
 
-**Fix.** A full backlog must move by a quarter in a second, or the parity is given up. The node then reports no room for 5 s, so that the parity is planned elsewhere.
+**First fix.** A full backlog must move by a quarter in a second, or the parity is given up. The node then reports no room for 5 s, so that the parity is planned elsewhere.
 
-**Cost.** That asks 1 MiB/s of a small node's disk, and 16 MiB/s of the largest's. Workers still wait for a disk that is faster than that.
+**Cost.** That asks 1 MiB/s of a small node's disk, and 16 MiB/s of the largest's.
 
-**Test.** `tests/defects/protection/slow-parity-disk-costs-its-node`.
+## The first fix was not enough
 
-## Still open
+The script still failed in two runs of eight. Each wait for the backlog was short, but a worker appends many blocks in a row: a whole epoch's, once the next epoch's first message comes.
+A disk that took a quarter of the backlog each second was never given up, so the waits added up to more than a node may be silent.
+One run each on four shared cores confirmed it. At 50 ms a write the watchdog found a hung worker and the guest stood still for 7.7 s. At 20 ms the node was dropped, and no parity had been given up.
 
-The script failed once in `make test`, and then in two runs of eight beside other tests, so it is an expected failure again. The node's log shows that it was dropped before its disk was called stuck.
-From reading: each wait for the backlog is short, but a worker appends many blocks in a row, and a disk that takes a quarter of the backlog each second is never given up. So the waits add up to more than a node may be silent.
+**Fix.** To append never waits. A full backlog marks the disk as *behind*, and each of the three things that append stops taking on work, with no lock held:
 
-No fix was built. A shorter patience would cost sound disks their parity at every hiccup. The worker should wait between its batches, with no lock, and go on with its heartbeats.
+| What appends | What waits |
+|---|---|
+| A commit | The node does not report the next epoch as staged. The commit is then slow, and epochs shrink as they do on a slow link. |
+| The filling of a new parity | It asks for no more pages. A rebuild goes on, since it appends nothing. |
+| A snapshot that is being read back | Its own thread, between records. |
+
+The engine reviews the backlog every 2 ms meanwhile. A disk is stuck as before if it takes nothing, or less than a quarter of the backlog, in a second. It is now also stuck if it has been behind for 2 s,
+since one large epoch could otherwise hold a commit for as long as it liked.
+
+**Not chosen.** A shorter patience would cost sound disks their parity at every hiccup. To let a waiting worker go on beating would not help, since a cut waits for it, and the heartbeats for the cut.
+
+**Cost.** The backlog can pass its size by the changes of up to two epochs and one window of reads. Epochs shrink until they commit in half a second, so that is about a second of the disk's writing, and `plan` does not count it.
+A disk that stays behind for 2 s loses its parity even if it is moving. One that is just fast enough keeps it, and slows the guest as it did: at 2 ms a write the script's guest ran at about a ninth of its speed.
+
+**Test.** In `tests/defects/protection`, `slow-parity-disk-costs-its-node`, and `parity-disks-of-any-slowness`, which failed in two runs of four before the fix.
+In `memory`, `full_backlog_holds_up_no_append_and_is_behind_until_a_review`.

@@ -21,7 +21,7 @@ pub use compressed_cache::CompressedCache;
 pub use frame::{Frame, LineFrame, prefetch};
 pub use heap::{return_free_pages, return_large_blocks};
 pub use line_cache::{Geometry, LineCache, SetFull, tag};
-pub use logs::{Log, LogFile};
+pub use logs::{BACKLOG_REVIEW_INTERVAL, Log, LogFile};
 pub use pool::{Pool, Usage};
 pub use rows::Rows;
 pub use spill::{SpillError, SpillFile};

@@ -18,8 +18,13 @@ fn compact(records: &[u8]) -> Vec<u8> {
     sum(records).to_le_bytes().into()
 }
 
-fn append(log: &mut Log, number: u64) {
+fn push(log: &mut Log, number: u64) {
     log.append(LIMIT_BYTES, |bytes| bytes.extend_from_slice(&number.to_le_bytes()));
+}
+
+fn append(logs: &LogFile, log: &mut Log, number: u64) {
+    push(log, number);
+    logs.wait_for_disk();
 }
 
 /// In RAM, so that a busy disk cannot pass for one that hangs.
@@ -35,7 +40,7 @@ fn logs_keep_their_meaning_and_their_limit_while_the_writer_compacts_them() {
         let mut pair = [0; 2].map(|total| (Log::new(&logs, BLOCK_BYTES, compact), total));
         for number in 1..=1_000_000 {
             let (log, total) = &mut pair[number as usize % 2];
-            append(log, number);
+            append(&logs, log, number);
             *total += number;
             assert!(number % 99_991 != 0 || sum(&log.read().unwrap()) == *total);
         }
@@ -50,8 +55,8 @@ fn disk_that_takes_nothing_loses_the_log_and_stops_nobody() {
         LogFile::start(File::options().read(true).write(true).open("/dev/full").unwrap(), BACKLOG_BYTES)
             .unwrap();
     let (mut busy, mut idle) = (Log::new(&logs, BLOCK_BYTES, compact), Log::new(&logs, BLOCK_BYTES, compact));
-    (0..1000).for_each(|_| append(&mut idle, 1));
-    (0..BACKLOG_BYTES).for_each(|_| append(&mut busy, 1));
+    (0..1000).for_each(|_| append(&logs, &mut idle, 1));
+    (0..BACKLOG_BYTES).for_each(|_| append(&logs, &mut busy, 1));
     assert!(logs.has_lost_a_log());
     assert_eq!((busy.read().unwrap_err().kind(), sum(&idle.read().unwrap())), (ErrorKind::InvalidData, 1000));
     drop(busy);
@@ -59,15 +64,32 @@ fn disk_that_takes_nothing_loses_the_log_and_stops_nobody() {
 }
 
 #[test]
+fn full_backlog_holds_up_no_append_and_is_behind_until_a_review() {
+    let full = File::options().read(true).write(true).open("/dev/full").unwrap();
+    for (file, is_sound) in [(quick_file(), true), (full, false)] {
+        let logs = LogFile::start(file, BACKLOG_BYTES).unwrap();
+        let mut log = Log::new(&logs, BLOCK_BYTES, compact);
+        while !logs.is_behind() {
+            log.append(LIMIT_BYTES, |bytes| bytes.resize(bytes.len() + 2 * BACKLOG_BYTES, 0));
+        }
+        (0..BLOCK_BYTES).for_each(|_| push(&mut log, 1));
+        assert!(logs.is_behind() && !logs.is_stuck());
+        logs.wait_for_disk();
+        assert!(!logs.is_behind() && !logs.review_backlog());
+        assert_eq!((logs.is_stuck(), sum(&log.read().unwrap())), (!is_sound, BLOCK_BYTES as u64));
+    }
+}
+
+#[test]
 fn stuck_disk_keeps_a_log_whole_until_it_is_dispensable() {
     let full = File::options().read(true).write(true).open("/dev/full").unwrap();
     let logs = LogFile::start(full, BACKLOG_BYTES).unwrap();
     let (mut log, records) = (Log::new(&logs, BLOCK_BYTES, compact), BACKLOG_BYTES as u64 / 4);
-    (0..records).for_each(|_| append(&mut log, 1));
+    (0..records).for_each(|_| append(&logs, &mut log, 1));
     assert!(logs.is_stuck() && !logs.has_lost_a_log());
     assert_eq!(sum(&log.read().unwrap()), records);
     logs.set_dispensable(true);
-    (0..BLOCK_BYTES).for_each(|_| append(&mut log, 1));
+    (0..BLOCK_BYTES).for_each(|_| append(&logs, &mut log, 1));
     assert!(logs.has_lost_a_log());
 }
 
@@ -76,10 +98,10 @@ fn damaged_log_is_never_read_and_is_lost_at_its_next_compaction() {
     let file = quick_file();
     let logs = LogFile::start(file.try_clone().unwrap(), BACKLOG_BYTES).unwrap();
     let mut log = Log::new(&logs, BLOCK_BYTES, compact);
-    (0..2 * BACKLOG_BYTES / 8).for_each(|_| append(&mut log, 1));
+    (0..2 * BACKLOG_BYTES / 8).for_each(|_| append(&logs, &mut log, 1));
     file.write_all_at(&[2], 0).unwrap();
     assert_eq!(log.read().unwrap_err().kind(), ErrorKind::InvalidData);
-    (0..2 * LIMIT_BYTES / 8).for_each(|_| append(&mut log, 1));
+    (0..2 * LIMIT_BYTES / 8).for_each(|_| append(&logs, &mut log, 1));
     assert!(logs.has_lost_a_log());
 }
 
@@ -88,7 +110,7 @@ fn scrub_loses_a_damaged_log_unless_it_is_needed() {
     let file = quick_file();
     let logs = LogFile::start(file.try_clone().unwrap(), BACKLOG_BYTES).unwrap();
     let mut pair = [(); 2].map(|()| Log::new(&logs, BLOCK_BYTES, compact));
-    pair.iter_mut().rev().for_each(|log| (0..2 * BACKLOG_BYTES / 8).for_each(|_| append(log, 1)));
+    pair.iter_mut().rev().for_each(|log| (0..2 * BACKLOG_BYTES / 8).for_each(|_| append(&logs, log, 1)));
     logs.scrub(usize::MAX, || true);
     file.write_all_at(&[2], 0).unwrap();
     logs.scrub(usize::MAX, || false);
@@ -104,7 +126,7 @@ fn disk_that_fails_reads_again_is_unfit() {
     let logs = LogFile::start(file.try_clone().unwrap(), BACKLOG_BYTES).unwrap();
     for is_again in [false, true] {
         let mut log = Log::new(&logs, BLOCK_BYTES, compact);
-        (0..2 * BACKLOG_BYTES / 8).for_each(|_| append(&mut log, 1));
+        (0..2 * BACKLOG_BYTES / 8).for_each(|_| append(&logs, &mut log, 1));
         file.write_all_at(&vec![2; file.metadata().unwrap().len() as usize], 0).unwrap();
         assert!(log.read_or_lose().is_none());
         drop(log);
@@ -119,13 +141,13 @@ fn file_shrinks_to_its_goal_while_logs_at_its_end_are_appended_to() {
     logs.file().unwrap().reserve(32 * LIMIT_BYTES as u64).unwrap();
     let filled = |_| {
         let mut log = Log::new(&logs, BLOCK_BYTES, compact);
-        (0..100_000).for_each(|_| append(&mut log, 1));
+        (0..100_000).for_each(|_| append(&logs, &mut log, 1));
         log
     };
     let mut kept = Vec::from_iter((0..16).map(filled)).split_off(14);
     let shrink = || while logs.shrink_towards(goal_bytes).unwrap() {};
     std::thread::scope(|scope| {
-        scope.spawn(|| (0..1_000_000).for_each(|_| append(&mut kept[0], 1)));
+        scope.spawn(|| (0..1_000_000).for_each(|_| append(&logs, &mut kept[0], 1)));
         shrink();
     });
     shrink();

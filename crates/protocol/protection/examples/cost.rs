@@ -62,6 +62,7 @@ fn measure_second_parity(medium: Medium) {
     for _ in 0..ROUNDS {
         wire.iter().for_each(|bytes| receive(&mut holder, bytes));
         commit(&mut home, &mut holder);
+        pool.logs().wait_for_disk();
     }
     println!("{:18} {:5}", format!("{medium:?}"), (cpu_nanos() - before) / (UPDATES * ROUNDS));
 }

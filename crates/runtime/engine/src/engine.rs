@@ -12,7 +12,7 @@ use spanvm_board::{Board, DiskError, Mark};
 use spanvm_membership::{
     Departure, DrainRefused, Event, Member, Membership, SuspensionStep, View, view_after_suspension,
 };
-use spanvm_memory::Pool;
+use spanvm_memory::{BACKLOG_REVIEW_INTERVAL, Pool};
 use spanvm_profile::{Profile, Readings};
 use spanvm_sync::{Level, Mutex, Stopped, WorldLock};
 use spanvm_units::{DiskNews, Lane, NodeId, Ruling, ViewId};
@@ -326,9 +326,11 @@ impl Engine {
     fn report_and_tick(&self, now: Duration) {
         let group = &mut *self.group.lock();
         let logs = self.cx.pool.logs();
+        // No worker waits for the disk. While it is behind, the next commit does, and so does the filling of new parity.
+        let (has_caught_up, is_behind) = (logs.review_backlog(), logs.is_behind());
         logs.set_dispensable(logs.is_stuck() && !group.membership.report_stuck_parity());
         let owes_news = logs.has_lost_a_log() && group.membership.report_lost_parity();
-        if let Some((view, epoch, staged)) = self.cx.report.lock().take_if(|_| !owes_news)
+        if let Some((view, epoch, staged)) = self.cx.report.lock().take_if(|_| !owes_news && !is_behind)
             && !self.cx.refusals.has_ended(view)
         {
             group.membership.handle_staged(view, epoch, staged);
@@ -339,8 +341,15 @@ impl Engine {
             group.membership.set_overdue(self.cx.host.overdue_peer());
             group.membership.handle_tick(self.cx.host.now());
         }
-        self.cx.alarm.ring_by(group.next_tick);
+        self.cx.alarm.ring_by(if is_behind {
+            group.next_tick.min(now + BACKLOG_REVIEW_INTERVAL)
+        } else {
+            group.next_tick
+        });
         self.follow(group);
+        if has_caught_up {
+            self.with_guest(Dispatcher::continue_repair);
+        }
     }
 
     fn consult<R>(&self, ask: impl FnOnce(&mut Membership, Duration) -> R) -> R {

@@ -3,8 +3,9 @@
 //! To append touches only RAM. One thread, the *writer*, moves whole blocks to the file, and compacts a log that has outgrown
 //! its limit. Nothing is synced, since the file does not outlive the process.
 //!
-//! A slow disk slows those who append, once the backlog is full. A disk that takes next to nothing does not stop them: it is *stuck*,
-//! and what they append stays in RAM. Once its logs can be done without, or have taken too much RAM, they are *lost*, as is one that cannot be read back. [`LogFile::has_lost_a_log`] says so until those logs are dropped.
+//! Nobody who appends waits for the disk. Once the backlog is full the disk is *behind*, and its user must take on no more work until
+//! [`LogFile::review_backlog`] ends that. A disk that cannot catch up soon holds nothing up: it is *stuck*,
+//! and what is appended stays in RAM. Once its logs can be done without, or have taken too much RAM, they are *lost*, as is one that cannot be read back. [`LogFile::has_lost_a_log`] says so until those logs are dropped.
 
 mod blocks;
 
@@ -24,8 +25,12 @@ use crate::spill::SHRINK_STEP_BYTES;
 
 /// The writer is not woken for less.
 const LEAST_BATCH_BYTES: usize = 256 << 10;
-/// How long a full backlog may take to move by a quarter. It is well within what a worker may take before its node counts as hung.
+/// How long a full backlog may take to move by a quarter.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// How long a disk may be behind, however much it has been given. A commit waits that long, and the guest's output with it.
+const LONGEST_LAG: Duration = Duration::from_secs(2);
+/// How often to review the backlog while the disk is behind.
+pub const BACKLOG_REVIEW_INTERVAL: Duration = Duration::from_millis(2);
 /// How many full backlogs may wait for a stuck disk, while a failover may need its logs.
 const MOST_STUCK_BACKLOGS: usize = 6;
 /// For how long a disk that is too slow should get no new logs, which is time enough to plan them elsewhere.
@@ -48,7 +53,8 @@ pub struct LogFile {
     most_backlog_bytes: usize,
     backlog: Mutex<Backlog>,
     has_grown: Condvar,
-    has_shrunk: Condvar,
+    /// Whether the backlog has a lag. It spares [`LogFile::is_behind`] the lock.
+    is_behind: AtomicBool,
     lost_logs: AtomicUsize,
     is_dispensable: AtomicBool,
     /// Every log in the file, in the order in which they will be scrubbed.
@@ -60,7 +66,9 @@ pub struct LogFile {
 struct Backlog {
     /// A log is here once for each of its blocks.
     logs: VecDeque<Weak<Shared>>,
-    /// Whether nobody waits for the disk, until it has caught up.
+    /// From when it is full, until a review finds that it is not, or that the disk is stuck.
+    lag: Option<Lag>,
+    /// Whether nothing waits for the disk, until it has caught up.
     is_stuck: bool,
     /// Until when the disk should get no new logs. It looks well once its logs are lost, and is no better for that.
     rests_until: Option<Instant>,
@@ -68,7 +76,19 @@ struct Backlog {
     failed_reads: u32,
 }
 
+#[derive(Clone, Copy)]
+struct Lag {
+    began_at: Instant,
+    moved_at: Instant,
+}
+
 impl Backlog {
+    fn stop_waiting(&mut self) {
+        if !std::mem::replace(&mut self.is_stuck, true) {
+            tracing::warn!("the disk takes no more of the second parity, so this node gives that up");
+        }
+    }
+
     fn rest(&mut self, time: Duration) {
         self.rests_until = self.rests_until.max(Some(Instant::now() + time));
     }
@@ -132,6 +152,35 @@ impl LogFile {
         self.lost_logs.load(SeqCst) > 0
     }
 
+    /// Whether work that leads to more appends must wait.
+    pub fn is_behind(&self) -> bool {
+        self.is_behind.load(SeqCst)
+    }
+
+    /// Judges a disk that is behind. Says whether it has just ceased to be, so that the work which waited can go on.
+    pub fn review_backlog(&self) -> bool {
+        let backlog = &mut *self.backlog.lock();
+        let Some(Lag { began_at, moved_at }) = backlog.lag else { return false };
+        if self.is_full(backlog) && !backlog.is_stuck {
+            if began_at.elapsed() > LONGEST_LAG {
+                backlog.rest(REST);
+            } else if moved_at.elapsed() <= PATIENCE {
+                return false;
+            }
+            backlog.stop_waiting();
+        }
+        backlog.lag = None;
+        self.is_behind.store(false, SeqCst);
+        true
+    }
+
+    /// Waits while the disk is behind. This is for a thread that holds nothing, where nobody else reviews the backlog.
+    pub fn wait_for_disk(&self) {
+        while self.is_behind() && !self.review_backlog() {
+            thread::sleep(BACKLOG_REVIEW_INTERVAL);
+        }
+    }
+
     /// Whether the disk takes next to nothing.
     pub fn is_stuck(&self) -> bool {
         self.backlog.lock().is_stuck
@@ -171,7 +220,7 @@ impl LogFile {
         self.backlog.lock().is_stuck = is_stuck;
     }
 
-    /// Hands the writer a block of a log, and waits while the backlog is full. Says whether the log is kept.
+    /// Hands the writer a block of a log. Says whether the log is kept.
     fn submit(&self, log: &Arc<Shared>) -> bool {
         if self.blocks.file.is_none() {
             log.write_out().expect("RAM takes every write");
@@ -182,25 +231,22 @@ impl LogFile {
         if backlog.logs.len() * block_bytes >= LEAST_BATCH_BYTES {
             self.has_grown.notify_one();
         }
-        while backlog.logs.len() * block_bytes > self.most_backlog_bytes && !backlog.is_stuck {
-            if self.has_shrunk.wait_for(&mut backlog, PATIENCE).timed_out() {
-                self.stop_waiting(&mut backlog);
-            }
+        if self.is_full(&backlog) && !backlog.is_stuck && backlog.lag.is_none() {
+            let now = Instant::now();
+            backlog.lag = Some(Lag { began_at: now, moved_at: now });
+            self.is_behind.store(true, SeqCst);
         }
         self.keeps_logs(&backlog)
+    }
+
+    fn is_full(&self, backlog: &Backlog) -> bool {
+        backlog.logs.len() * self.blocks.block_bytes() > self.most_backlog_bytes
     }
 
     fn keeps_logs(&self, backlog: &Backlog) -> bool {
         let has_room =
             backlog.logs.len() * self.blocks.block_bytes() <= MOST_STUCK_BACKLOGS * self.most_backlog_bytes;
         !backlog.is_stuck || has_room && !self.is_dispensable.load(SeqCst)
-    }
-
-    fn stop_waiting(&self, backlog: &mut Backlog) {
-        if !std::mem::replace(&mut backlog.is_stuck, true) {
-            tracing::warn!("the disk takes no more of the second parity, so this node gives that up");
-            self.has_shrunk.notify_all();
-        }
     }
 
     fn keep_writing(&self) {
@@ -216,19 +262,19 @@ impl LogFile {
                 thread::sleep(RETRY_INTERVAL);
             }
             let mut backlog = self.backlog.lock();
-            if backlog.logs.len() * block_bytes > self.most_backlog_bytes {
+            if self.is_full(&backlog) {
                 full_for += began.elapsed();
             }
             if full_for > PATIENCE && !backlog.is_stuck {
                 backlog.rest(REST);
-                self.stop_waiting(&mut backlog);
+                backlog.stop_waiting();
             }
             moved_bytes += block_bytes;
             if moved_bytes >= self.most_backlog_bytes / 4 || backlog.logs.is_empty() {
                 (moved_bytes, full_for) = (0, Duration::ZERO);
             }
             backlog.is_stuck &= !backlog.logs.is_empty();
-            self.has_shrunk.notify_all();
+            backlog.lag.iter_mut().for_each(|lag| lag.moved_at = Instant::now());
         }
     }
 }

@@ -51,8 +51,10 @@ impl HomeStore {
         self.rebuilds.get(&slab).map(|rebuild| &self.parities.sums[&rebuild.stripe])
     }
 
-    pub(super) fn continue_sweep(&mut self, out: &mut Vec<Action>) {
-        while let Some((source, pages)) = self.sweep.poll_read(&mut self.parities.sums) {
+    /// Asks for the reads that there is room for. Call it once the disk is no longer behind.
+    pub fn continue_sweep(&mut self, out: &mut Vec<Action>) {
+        let is_disk_behind = self.pool.logs().is_behind();
+        while let Some((source, pages)) = self.sweep.poll_read(&mut self.parities.sums, is_disk_behind) {
             out.push(self.read(source, Purpose::Sweep, pages));
         }
     }

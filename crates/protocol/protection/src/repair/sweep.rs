@@ -77,13 +77,17 @@ impl Sweep {
         self.waiting.drain(first..).map(|source| source.stripe).collect()
     }
 
-    /// The next read that there is room for, and its size in pages.
-    pub fn poll_read(&mut self, sums: &mut FxHashMap<StripeId, Sum>) -> Option<(Source, usize)> {
+    /// The next read that there is room for, and its size in pages. Only a new parity is put on disk, so only that waits for one.
+    pub fn poll_read(
+        &mut self,
+        sums: &mut FxHashMap<StripeId, Sum>,
+        is_disk_behind: bool,
+    ) -> Option<(Source, usize)> {
         let home_pages = self.window_pages.div_ceil(HOMES_AT_ONCE);
         loop {
             let phase = self.sources().next()?.phase;
             let is_full = self.asked.iter().map(|(_, pages)| pages).sum::<usize>() >= self.window_pages;
-            if is_full || self.is_held || self.is_filling_held && phase >= Phase::Fill {
+            if is_full || self.is_held || (self.is_filling_held || is_disk_behind) && phase >= Phase::Fill {
                 return None;
             }
             let has_room =

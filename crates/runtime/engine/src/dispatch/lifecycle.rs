@@ -232,6 +232,11 @@ impl Dispatcher {
         self.memory(|memory| memory.drop_unseeded());
     }
 
+    /// The disk under the second parity is no longer behind.
+    pub fn continue_repair(&self) {
+        self.memory(|memory| memory.continue_repair());
+    }
+
     /// The view's repair is over on every node.
     pub fn drop_degraded(&self) {
         self.memory(|memory| memory.drop_degraded());

@@ -93,13 +93,14 @@ impl Share {
         }
     }
 
-    /// Takes the next record.
+    /// Takes the next record, and waits for the disk if that is behind.
     pub fn load(&mut self, record: &[u8]) -> Result<(), Refused> {
         match postcard::from_bytes(record)? {
             ShareRecord::Memory { shard, excerpt } => self.memory.load(shard, &excerpt)?,
             ShareRecord::Checkpoint(part, saved) => self.checkpoints.load(part, saved),
             ShareRecord::Time(time) => self.checkpoints.time = time,
         }
+        self.pool.logs().wait_for_disk();
         Ok(())
     }
 }

@@ -358,6 +358,11 @@ impl Call<'_> {
         self.change_all(|shard| shard.home.begin_seeding());
     }
 
+    /// New stripes no longer wait for this node's disk.
+    pub fn continue_repair(&mut self) {
+        self.change_all(|shard| shard.home.continue_repair());
+    }
+
     /// Forgets the stripes that the repair has replaced.
     pub fn drop_degraded(&mut self) {
         self.change_all(|shard| shard.home.drop_degraded());

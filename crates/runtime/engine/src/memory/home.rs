@@ -366,6 +366,10 @@ impl Home {
         self.store.begin_seeding(&mut self.store_actions);
     }
 
+    pub fn continue_repair(&mut self) {
+        self.store.continue_sweep(&mut self.store_actions);
+    }
+
     pub fn drop_degraded(&mut self) {
         self.store.drop_degraded();
     }
