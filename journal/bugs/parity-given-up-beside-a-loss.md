@@ -10,6 +10,6 @@
 It gives them up at the commit after next, which shows that every member outlived that news. Only then may the node throw them away.
 
 **Cost.** The parity is made anew up to two epochs later, and a node may hold six backlogs in RAM meanwhile. Beyond that it loses its logs at once, as it does if they cannot be read.
-A failover that needs a log which a hung write has locked waits for that disk. The protocol has one more message.
+The protocol has one more message.
 
 **Test.** `no_parity_is_given_up_between_a_loss_and_its_failover` in the simulator, whose random kills now excuse nothing, and `stuck_disk_keeps_a_log_whole_until_it_is_dispensable` in `memory`.

@@ -168,3 +168,25 @@ impl Space {
         self.blocks
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::thread;
+    use std::time::Duration;
+
+    use crate::{Log, LogFile};
+
+    #[test]
+    fn log_is_read_whole_while_a_write_of_it_hangs() {
+        let logs = LogFile::start(tempfile::tempfile().unwrap(), 256 << 10).unwrap();
+        let (mut log, records) = (Log::new(&logs, 4096, <[u8]>::to_vec), vec![7; 1 << 20]);
+        let _hang = logs.blocks.length.lock();
+        log.append(usize::MAX, |bytes| bytes.extend(&records));
+        logs.wait_for_disk();
+        assert!(logs.is_stuck());
+        let (sender, read) = mpsc::channel();
+        thread::spawn(move || sender.send(log.read().unwrap()));
+        assert!(read.recv_timeout(Duration::from_secs(20)).is_ok_and(|bytes| bytes == records));
+    }
+}

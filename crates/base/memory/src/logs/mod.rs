@@ -100,7 +100,7 @@ pub struct Log(Arc<Shared>);
 struct Shared {
     file: Arc<LogFile>,
     compact: Compact,
-    /// The log's first bytes. This lock is held across reads and writes of the file, and is taken before that of the tail.
+    /// The log's first bytes. This lock is held across reads of the file, but not across the writer's writes, and is taken before that of the tail.
     written: Mutex<Vec<Block>>,
     tail: Mutex<Tail>,
 }
@@ -341,7 +341,7 @@ impl fmt::Debug for Log {
 }
 
 impl Shared {
-    /// Moves the tail's whole blocks to the file. If that fails, the rest stay in the tail.
+    /// Moves the tail's whole blocks to the file. If that fails, the rest stay in the tail. Only one thread ever does this.
     fn write_out(&self) -> io::Result<()> {
         let (mut written, blocks) = (self.written.lock(), &self.file.blocks);
         let (tail, block_bytes) = (self.tail.lock(), blocks.block_bytes());
@@ -352,13 +352,17 @@ impl Shared {
         } else if written.len() * block_bytes + tail_bytes > limit_bytes {
             self.compact(&mut written);
         }
+        // A rebuild may read the log meanwhile, and finds these bytes in the tail.
+        drop(written);
 
-        let (bytes, before) = (self.tail.lock().bytes.clone(), written.len());
+        let (bytes, mut new) = (self.tail.lock().bytes.clone(), Vec::new());
         let outcome = (bytes.chunks_exact(block_bytes))
-            .try_for_each(|bytes| blocks.write(bytes).map(|block| written.push(block)));
+            .try_for_each(|bytes| blocks.write(bytes).map(|block| new.push(block)));
         // Room for the record that will end the next block, so that the tail never doubles.
         let rest = Vec::with_capacity(block_bytes + block_bytes / 3);
-        self.replace_start_of_tail((written.len() - before) * block_bytes, rest);
+        let mut written = self.written.lock();
+        self.replace_start_of_tail(new.len() * block_bytes, rest);
+        written.append(&mut new);
         outcome
     }
 
