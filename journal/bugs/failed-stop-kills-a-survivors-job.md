@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/defects/stored/failed-stop-kills-a-survivors-job`.
+**Test.** In `tests/defects/stored`, `failed-stop-kills-a-survivors-job`, and `refused-stop-kills-the-last-of-a-pair`, which has a client.

@@ -6,7 +6,7 @@
 
 **Cause.** That guest is `recovering`, so that a node can join it. `stop` took only `frozen` and a wait for room to mean that a guest cannot be told anything.
 
-**Fix.** A wait for the survivor's new node counts as a wait for room. `stop` then exits with 125 after 15 s, since too few members answer, and names `--force`.
+**Fix.** `GuestStatus::awaits_a_node` covers both. `stop` then exits with 125 after 15 s, since too few members answer, and names `--force`.
 
 **Cost.** None.
 

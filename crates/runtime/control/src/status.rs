@@ -202,6 +202,11 @@ impl Description {
 }
 
 impl GuestStatus {
+    /// Whether the guest cannot run until a node comes, or comes back.
+    pub fn awaits_a_node(&self) -> bool {
+        self.state == GuestState::Frozen || self.abandoned.is_some()
+    }
+
     /// What to tell the operator, if the disk of the member whose account this is holds the guest up.
     pub fn disk_stall(&self, member: NodeId) -> Option<String> {
         matches!(self.disks, Health::Stalled(_)).then(|| {

@@ -209,6 +209,8 @@ pub enum Command {
     Rm {
         #[command(flatten)]
         state: State,
+        #[command(flatten)]
+        cluster: Cluster,
         /// Give up a --disk that has not been written back, and any replica that cannot be reached
         #[arg(long)]
         force: bool,

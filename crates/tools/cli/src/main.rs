@@ -110,7 +110,7 @@ fn execute(Arguments { command, mut reserved, .. }: Arguments) -> Result<u8> {
                 moved,
             )?);
         }
-        Command::Rm { state, force } => client::remove(&find(state)?, force)?,
+        Command::Rm { state, cluster, force } => client::remove(&find_on(state, cluster)?, force)?,
         Command::AddNode { state, node_memory } => {
             writeln!(io::stdout(), "{}", client::add_node(&find(state)?, node_memory)?)?;
         }

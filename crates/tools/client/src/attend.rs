@@ -39,7 +39,8 @@ use crate::terminal::{Escape, RawTerminal};
 use crate::watch::events::{self, Event};
 use crate::watch::progress::Painter;
 use crate::watch::summary;
-use crate::{Error, StateFolder, detach, ending, kernel_log, outlet, reach, say, suspend, window};
+use crate::{Error, StateFolder, Subject, detach, ending, kernel_log, outlet};
+use crate::{reach, say, status, suspend, window};
 
 /// How often the client looks whether its local nodes still exist.
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
@@ -107,10 +108,16 @@ pub(crate) fn become_client(state: &StateFolder, other_stdin: OtherStdin) -> Res
 /// Ends a guest that has no client, and writes its disk back.
 pub(crate) fn stop_as_client(state: &StateFolder, request: StopRequest) -> Result<(), Error> {
     let (mut client, run) = Client::take_over(state)?;
-    let run = match catch_up(state, run.clone()) {
+    let mut run = match catch_up(state, run.clone()) {
         Err(Error::InDoubt(_)) if request.force => run,
         run => run?,
     };
+    // No client may have seen the suspension, and a signal that is left for the job would outlast a stop that fails.
+    let is_suspended = || status(&Subject::State(state.clone())).is_ok_and(|report| report.suspended);
+    if !request.force && run.stage == Stage::Started && is_suspended() {
+        suspend::settle(state, &run, &mut client.nodes)?;
+        run = state.run()?;
+    }
     let has_work_to_save = run.has_job || run.has_image() && run.disk.is_some();
     if request.force || !has_work_to_save || run.stage != Stage::Started || run.version != VERSION {
         return ending::end(

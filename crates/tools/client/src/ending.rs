@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
-use spanvm_control::{GuestState, key_file};
+use spanvm_control::key_file;
 use spanvm_disk::{Recovered, Unchecked};
 use spanvm_transport::VERSION;
 use spanvm_units::NodeId;
@@ -243,7 +243,7 @@ pub(crate) fn check_reach(state: &StateFolder, run: &Run) -> Result<(), Error> {
     let survey = Survey::of(state, run)?;
     let is_in_reach = match survey.best {
         None => !survey.has_silence,
-        Some(status) if status.state != GuestState::Frozen && status.abandoned.is_none() => true,
+        Some(status) if !status.awaits_a_node() => true,
         Some(_) => {
             let (addresses, keys) = (replicas::remote_nodes(state, run), load_keys(&run.keys)?);
             Dismissal::prepare(addresses, &keys, run.id, &state.roster()).is_enough()

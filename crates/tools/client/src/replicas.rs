@@ -91,7 +91,10 @@ pub(crate) fn discard(state: &StateFolder, run: &Run) {
 /// The servers that kept a replica in the last view, and that [`discard`] would miss now.
 pub(crate) fn out_of_reach(state: &StateFolder, run: &Run) -> Vec<SocketAddr> {
     let (roster, remote, keys) = (state.roster(), remote_nodes(state, run), load_keys(&run.keys).ok());
-    let keepers = roster.replicas.iter().filter_map(|replica| Some(roster.member(replica.node)?.address));
+    // A folder may have moved to another server.
+    let found = holdings(state, run).copies;
+    let unfound = roster.replicas.iter().filter(|it| found.iter().all(|copy| copy.seal.node != it.node));
+    let keepers = unfound.filter_map(|replica| Some(roster.member(replica.node)?.address));
     let is_silent =
         |address| keys.as_ref().is_none_or(|keys| Connection::open(address, keys, PATIENCE).is_err());
     let silent = fan_out(keepers.filter(|it| remote.contains(it)), |it| is_silent(it).then_some(it));

@@ -273,8 +273,7 @@ impl Survey {
 
     /// Whether the guest cannot go on until it gets a node or some room.
     pub fn awaits_room(&self) -> bool {
-        self.best.as_ref().is_some_and(|status| status.abandoned.is_some())
-            || self.usages.values().any(|usage| !usage.readings.room_awaited_for.is_zero())
+        self.usages.values().any(|usage| !usage.readings.room_awaited_for.is_zero())
     }
 
     /// Whether it has waited for that for so long that it is as good as frozen.

@@ -31,7 +31,7 @@ use crate::stdin::{self, OtherStdin};
 use crate::streams::check_for_copy;
 use crate::waiting::Wait;
 use crate::watch::events::{self, Event};
-use crate::{Error, StateFolder, attach, detach, load_keys, say, suspend};
+use crate::{Error, StateFolder, attach, detach, list, load_keys, say, suspend};
 
 const INTERVAL: Duration = Duration::from_millis(100);
 
@@ -144,6 +144,9 @@ fn restore(state: &StateFolder, run: &Run, nodes: &mut LocalNodes, snapshot: &Sn
     Generation::of_view(view.id, true).note(state, run)?;
     state.save_run(&Run { stage: Stage::Started, version: VERSION, ..run.clone() })?;
     events::record(state, &Event::Resumed);
+    // The folder may have been moved.
+    list::unregister(run);
+    list::register(state, run);
     // A node that fails from here on is the guest's affair: it is a member that has gone silent.
     let request = Request::Resume { held, lost, settings: recruits[0].settings };
     fan_out(recruits, |recruit| drop(recruit.start(&request)));

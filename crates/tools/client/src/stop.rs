@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use signal_hook::consts::SIGTERM;
-use spanvm_control::{GuestState, folder};
+use spanvm_control::folder;
 use spanvm_job::if_present;
 use spanvm_job::record::JobStage;
 use spanvm_transport::VERSION;
@@ -146,7 +146,7 @@ fn stop_on_cluster(target: &mut Target, force: bool) -> Result<(), Error> {
 /// Returns once the guest has synced its disks, and has no client that is still fetching its results.
 fn wind_down(target: &mut Target) -> Result<(), Error> {
     let mut frozen = Stopwatch::start();
-    while target.status()?.state == GuestState::Frozen || target.survey()?.awaits_room() {
+    while target.status()?.awaits_a_node() || target.survey()?.awaits_room() {
         if frozen.read() > FROZEN {
             return Ok(());
         }
