@@ -24,8 +24,10 @@ pub(crate) fn status(run: RunId, guest: &Guest) -> Option<GuestStatus> {
         (membership.protected, membership.survives) = (false, 0);
         membership.advice = Some("A worker of this node hangs: check its server's disk and memory.".into());
     }
+    // A client cannot fetch a guest's end while that lacks a node, and the operator must be able to give it one.
+    let lacks_a_node = membership.state == State::Frozen || membership.abandoned.is_some();
     let state = match membership.state {
-        _ if has_halted => GuestState::Stopped,
+        _ if has_halted && !lacks_a_node => GuestState::Stopped,
         _ if has_hung_worker => GuestState::Frozen,
         // Without protection nothing is ever committed.
         State::Booting if !view.shape.protect => GuestState::Running,

@@ -220,9 +220,11 @@ impl Client {
 
     /// Launches the guest if it is new, sees it to its end, and returns the run's exit status.
     pub fn attend(mut self, run: &Run, follower: Follower, launch: Option<Launch>) -> Result<u8, Error> {
+        self.state.bind_to(run.id);
         let streams = follower.streams();
         let (files, owes_client) = (follower.files(), run.detached && launch.is_some());
         let outcome = self.wait_for_outcome(run, follower, launch);
+        self.state.check_own()?;
         files.iter().for_each(FileServer::finish);
         let would_end = match &outcome {
             Ok(outcome) => matches!(outcome, Outcome::Finished { .. } | Outcome::Stopped(_)),
@@ -367,6 +369,7 @@ impl Client {
         let mut boot = kernel_log::BootWatch::new(state.console_log());
         loop {
             let notice = self.inbox.recv_timeout(WATCH_INTERVAL).ok();
+            state.check_own()?;
             let lost = || {
                 let checks = self.check_local_nodes(run, &streams).and_then(|()| boot.check());
                 checks.err().map(Notice::Failed)

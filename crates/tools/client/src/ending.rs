@@ -162,6 +162,7 @@ pub(crate) fn stop_nodes(
     status: u8,
     grounds: Grounds,
 ) -> Result<Run, Error> {
+    state.check_own()?;
     let run = state.run().inspect_err(|_| nodes.kill())?;
     let is_under_way = matches!(run.stage, Stage::Started | Stage::Suspended);
     let noted = if is_under_way { state.enter_stage(Stage::Ending(status)) } else { Ok(()) };

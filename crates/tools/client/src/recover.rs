@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use spanvm_control::GuestState::{Frozen, Recovering, Stopped};
+use spanvm_control::GuestState::{Frozen, Stopped};
 use spanvm_disk::Export;
 use spanvm_job::resolve;
 
@@ -32,8 +32,6 @@ pub fn recover_disk(
     let mut run = if state.has_client() || leniency.takes_stale { run } else { catch_up(state, run)? };
     match status(&Subject::State(state.clone()))?.state {
         Frozen | Stopped => {}
-        // The last of a pair recovers until a node comes.
-        Recovering if leniency.takes_stale => {}
         _ => return Err(Error::GuestLives { folder: state.path().to_owned() }),
     }
     if target.is_some() && run.stage == Stage::Started {

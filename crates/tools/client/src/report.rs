@@ -396,6 +396,7 @@ impl Survey {
         // Only a replica knows of its own stall. While it lasts, the guest cannot do without both others.
         // Whether it survives a loss at all is for the log to say, as it does for the gate.
         let stall = status.roster.replicas.iter().find_map(|replica| self.stalls.get(&replica.node));
+        let state = if status.awaits_a_node() { GuestState::Frozen } else { status.state };
         let mut report = Report {
             protected: status.protected && stall.is_none(),
             survives: if stall.is_none() { status.survives } else { status.survives.min(1) },
@@ -403,9 +404,9 @@ impl Survey {
             epoch: status.epoch,
             checkpoint_age_seconds: readings.checkpoint_age.map(|age| age.as_secs_f64()),
             failovers: status.failovers,
-            detail: stall.filter(|_| status.state != GuestState::Frozen).cloned().or(status.detail),
+            detail: stall.filter(|_| state != GuestState::Frozen).cloned().or(status.detail),
             history: with_rollback(status.history, status.rollback),
-            ..Report::new(status.state, &status.roster, status.leader)
+            ..Report::new(state, &status.roster, status.leader)
         };
         if let Some(backlog) = self.usages.get(&status.roster.devices).and_then(|usage| usage.backlog) {
             report.note_backlog(backlog);

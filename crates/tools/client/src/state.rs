@@ -35,6 +35,8 @@ pub struct StateFolder {
     path: PathBuf,
     /// More addresses at which its cluster's nodes may be, and the folder with their keys.
     named_cluster: Option<(Vec<SocketAddr>, PathBuf)>,
+    /// The run whose client this process is.
+    own_run: Option<RunId>,
 }
 
 /// What was asked for, as far as it matters after the boot. Its paths are absolute.
@@ -205,7 +207,20 @@ impl StateFolder {
     }
 
     fn new(path: PathBuf) -> Self {
-        Self { path, named_cluster: None }
+        Self { path, named_cluster: None, own_run: None }
+    }
+
+    /// From now on, any other run that is found under this name is an error.
+    pub(crate) fn bind_to(&mut self, run: RunId) {
+        self.own_run = Some(run);
+    }
+
+    /// The folder may have been renamed or removed, and another made in its place.
+    pub(crate) fn check_own(&self) -> Result<(), Error> {
+        match self.run() {
+            Err(error @ Error::FolderTaken(_)) => Err(error),
+            _ => Ok(()),
+        }
     }
 
     /// Looks for the nodes at these addresses too, in case their folders have moved. A cluster with another key is ignored.
@@ -258,6 +273,9 @@ impl StateFolder {
             io::ErrorKind::NotFound => Error::NoRun(self.path.clone()),
             _ => Error::file("read", &path)(error),
         })?;
+        if self.own_run.is_some_and(|own| own != run.id) {
+            return Err(Error::FolderTaken(self.path.clone()));
+        }
         if let (Nodes::Cluster(known), Some((named, keys))) = (&mut run.nodes, &self.named_cluster) {
             known.extend(Vec::from_iter(named.iter().filter(|address| !known.contains(address))));
             if !run.keys.exists() {
