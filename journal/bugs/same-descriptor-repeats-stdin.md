@@ -11,6 +11,6 @@ Moving the file as the client leaves would [swallow a list](resumed-run-swallows
 
 **Cost.** Such a file needs a pipe, even if it was rewritten to hold only the rest.
 
-**Left.** A file that has changed but not grown, and a block device, are read from where they stand, as the flag says.
+**Left.** Other changes, and block devices, were [mended later](overwritten-stdin-passes-for-grown.md).
 
 **Test.** `tests/defects/results/same-descriptor-repeats-stdin`.

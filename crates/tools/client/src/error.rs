@@ -288,6 +288,10 @@ pub enum Error {
         given + 1
     )]
     StdinHasGrown { given: u64 },
+    #[error(
+        "the file on standard input has changed, or may have, since the job got its first {given} bytes: pass --new-stdin with what should follow those in a pipe, or else `spanvm stop --force` and run the job again"
+    )]
+    StdinHasChanged { given: u64 },
     #[error(transparent)]
     Forward(#[from] spanvm_forward::ForwardError),
 }

@@ -119,25 +119,28 @@ pub(crate) fn check(state: &StateFolder, job: &Job, other: OtherStdin) -> Result
     Err(Error::OtherStdin { taken, advice })
 }
 
-/// A client that leaves does not move its file. So one that has grown, and stands where it stood, would give its start again.
+/// A client that leaves does not move its file. So one that has changed would give its start again, unless it has been put at the next byte.
 fn refuse_repeat(state: &StateFolder, taken: u64) -> Result<(), Error> {
-    let source = open().and_then(|file| Source::of(&file)).map_err(JobError::Stdin)?;
-    match (load(state).ok().flatten(), source) {
-        (
-            Some(Record {
-                source: Source::File { inode: last_inode, bytes: last_bytes, .. },
-                offset,
-                position,
-                ..
-            }),
-            Source::File { inode, bytes, .. },
-        ) if inode == last_inode
-            && bytes > last_bytes
-            && taken > offset
-            && read_ahead::position() == Some(position) =>
+    let file = open().map_err(JobError::Stdin)?;
+    let source = Source::of(&file).map_err(JobError::Stdin)?;
+    let Some(Record { source: last, name, offset, position }) = load(state).ok().flatten() else {
+        return Ok(());
+    };
+    let given = position + taken.saturating_sub(offset);
+    if given == position || read_ahead::position().is_none_or(|now| now == given) {
+        return Ok(());
+    }
+    match (last, source) {
+        (Source::File { inode: last_inode, bytes: last_bytes, .. }, Source::File { inode, bytes, .. })
+            if inode == last_inode && !goes_on(state, last, source)? =>
         {
-            Err(Error::StdinHasGrown { given: position + taken - offset })
+            let version = version_path(&record_path(state));
+            let has_grown = bytes > last_bytes
+                && stdin_version::begins_the_same(&version, &file, last_bytes).map_err(JobError::Stdin)?;
+            Err(if has_grown { Error::StdinHasGrown { given } } else { Error::StdinHasChanged { given } })
         }
+        // Nothing tells whether a block device has changed.
+        (Source::Other, Source::Other) if name == own_name() => Err(Error::StdinHasChanged { given }),
         _ => Ok(()),
     }
 }
@@ -231,8 +234,7 @@ impl Stdin {
         let record = match same {
             Some(record) => record,
             None => {
-                let name = fs::read_link("/proc/self/fd/0").unwrap_or_default().display().to_string();
-                let position = read_ahead::position().unwrap_or(0);
+                let (name, position) = (own_name(), read_ahead::position().unwrap_or(0));
                 Record { source: source.marked(&file).map_err(JobError::Stdin)?, name, offset, position }
             }
         };
@@ -347,6 +349,10 @@ fn has_more() -> io::Result<bool> {
 
 fn open() -> io::Result<File> {
     io::stdin().as_fd().try_clone_to_owned().map(File::from)
+}
+
+fn own_name() -> String {
+    fs::read_link("/proc/self/fd/0").unwrap_or_default().display().to_string()
 }
 
 fn load(state: &StateFolder) -> Result<Option<Record>, Error> {

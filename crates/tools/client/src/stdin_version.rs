@@ -25,7 +25,7 @@ pub(crate) fn note(path: PathBuf, file: &File) -> io::Result<()> {
     save_json_durably(&path, &Version { changed, digest: None })?;
     // Without a digest, the next client goes on only with a file that has not been touched.
     thread::spawn(move || {
-        let digest = digest(&file)?;
+        let digest = digest(&file, u64::MAX)?;
         save_json_durably(
             &path,
             &Version { changed, digest: (self::changed(&file)? == changed).then_some(digest) },
@@ -38,18 +38,24 @@ pub(crate) fn note(path: PathBuf, file: &File) -> io::Result<()> {
 pub(crate) fn is_same(path: &Path, file: &File, looks_the_same: bool) -> io::Result<bool> {
     let Some(last) = if_present(load_json::<Version>(path))? else { return Ok(looks_the_same) };
     Ok(looks_the_same && last.changed == changed(file)?
-        || last.digest.is_some() && last.digest == Some(digest(file)?))
+        || last.digest.is_some() && last.digest == Some(digest(file, u64::MAX)?))
+}
+
+/// Whether a `file` is proven to begin with all of the recorded one, which had so many `bytes`.
+pub(crate) fn begins_the_same(path: &Path, file: &File, bytes: u64) -> io::Result<bool> {
+    let Some(Version { digest: Some(last), .. }) = if_present(load_json(path))? else { return Ok(false) };
+    Ok(last == digest(file, bytes)?)
 }
 
 fn changed(file: &File) -> io::Result<(i64, i64)> {
     file.metadata().map(|it| (it.ctime(), it.ctime_nsec()))
 }
 
-fn digest(file: &File) -> io::Result<u64> {
+fn digest(file: &File, max_bytes: u64) -> io::Result<u64> {
     let (mut digest, mut buffer, mut offset) = (Xxh3::new(), vec![0; 1 << 20], 0);
-    while let count @ 1.. = file.read_at(&mut buffer, offset)? {
-        digest.update(&buffer[..count]);
-        offset += count as u64;
+    while let count @ 1.. = (file.read_at(&mut buffer, offset)? as u64).min(max_bytes - offset) {
+        digest.update(&buffer[..count as usize]);
+        offset += count;
     }
     Ok(digest.digest())
 }
