@@ -8,8 +8,8 @@ It was found by a separate review of pipes, signals and containers.
 
 **Fix.** As for [runs side by side](parallel-runs-swallow-the-list.md): a file does not move unless the guest has said how much was read. At a broken pipe, a line tells of the bytes that were taken from any other source.
 
-**Cost.** After a broken pipe, or with `--tty`, a file stays where it was even if the command has read some.
+**Cost.** After a broken pipe, a file stays where it was even if the command has read some.
 
 **Test.** `tests/defects/results/exec-into-head-swallows-the-list`.
 
-**Left.** `exec --tty` does not tell of a pipe's unread bytes, since a terminal cannot count them.
+**Left.** A terminal cannot count its input, so `exec --tty` [tells of all that it took](uncounted-exec-swallows-the-list.md).

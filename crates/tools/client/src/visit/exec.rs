@@ -185,9 +185,11 @@ fn converse(
                     (Some(read), None) => {
                         read_ahead::tell_of_loss(taken().saturating_sub(read), "never read")
                     }
-                    // The runner has no count, so all that was taken passes for read.
-                    (None, Some(start)) => read_ahead::move_past(start, taken()),
-                    (None, None) => {}
+                    // The runner has no count, so all that was taken passes for read, and the user is told.
+                    (None, _) => {
+                        position.into_iter().for_each(|start| read_ahead::move_past(start, taken()));
+                        read_ahead::tell_of_loss(taken(), "may not have read")
+                    }
                 }
                 stdout.sync().and(stderr.sync()).map_err(Error::host("sync the command's output"))?;
                 return Ok(mode.try_into().unwrap_or(u8::MAX));
