@@ -8,7 +8,7 @@
 
 **Fix.** A client that leaves its job waits up to 2 s for a pipe to be emptied. If the reader dies instead, it records how many bytes are left, and where they end (`outlet/unread.rs`).
 Every later client says so and passes on the rest, and a status of 0 becomes 125. A single refusal would have let the next try end with 0.
-A detached job keeps its logs, which are whole. There, a reader that quits with no signal to the client is no loss.
+A detached job keeps its logs, which are whole.
 
 **What failed.** 21777fc6 read those bytes back for the next client. A pipe may hold another stream's or another job's bytes, and the saved ones had no offsets.
 That gave five bugs, such as [a repeat](full-disk-repeats-unread-output.md) and [another job's lines](hangup-gives-one-job-anothers-output.md). The commit "Record a dead reader's unread bytes as lost, and take none back" removed it.
@@ -18,4 +18,4 @@ Holding back the acknowledgment would need a count of our own bytes in the pipe,
 
 **Test.** `tests/defects/results/hangup-loses-unread-output` asks for the 125. `hangup-leaves-a-gap` beside it asks for exact output, as P30 does, and is an expected failure.
 
-**Left.** What a reader had read and not written dies with it. The pipe's bytes are lost with no record if the client is killed too, or if the reader dies over 2 s later. If the reader of a detached job's `attach` dies by itself, the next `attach` skips them and exits with 0.
+**Left.** What a reader had read and not written dies with it. The pipe's bytes are lost with no record if the client is killed too, or if the reader dies over 2 s later.

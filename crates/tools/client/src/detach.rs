@@ -5,7 +5,6 @@
 
 use std::env;
 use std::fs::File;
-use std::io::ErrorKind;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 use std::process::Command;
@@ -21,7 +20,7 @@ use crate::attend::become_client;
 use crate::logs::Tail;
 use crate::outlet::{Kind, Outlet, leave_pipes};
 use crate::shutdown::HeldSignal;
-use crate::signals::{heard, heed_signals};
+use crate::signals::heed_signals;
 use crate::state::{Run, Stage};
 use crate::stop::StopRequest;
 use crate::stopping::{Insistence, signal_status};
@@ -147,10 +146,7 @@ pub(crate) fn attach(state: &StateFolder) -> Result<u8, Error> {
         }
         if let Ok(passed) = outcome.recv_timeout(INTERVAL) {
             let status = passed.and_then(|()| exit_status(state));
-            // A reader that quits by itself, as `less` does, has not wanted the rest of its pipe. The logs still have that.
-            let has_quit = heard().next().is_none()
-                && matches!(&status, Err(Error::Host { reason, .. }) if reason.kind() == ErrorKind::BrokenPipe);
-            if !has_quit && !matches!(status, Ok(status) if status != SUSPENDED) {
+            if !matches!(status, Ok(status) if status != SUSPENDED) {
                 leave_pipes();
             }
             return status;
