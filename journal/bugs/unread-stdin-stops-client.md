@@ -12,3 +12,4 @@
 
 **Left.** A stdin that fails on the way, such as a connection that is reset, still stops the client with 125, as its other errors do. Nothing is lost, and `attach </dev/null` goes on. A pipe cannot carry an error, and Linux does not tell
 that a process polls one, so holding the error back would hang such a reader.
+A socket in the pipe's place could carry a reset, but `/dev/stdin` cannot be opened on a socket, and many programs are given that name. Ending the input and failing the job only if it read to that end does not work either: the runner cannot see a read that returns nothing. Both were weighed, and not built.
