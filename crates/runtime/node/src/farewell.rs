@@ -238,7 +238,9 @@ impl Others<'_> {
     fn are_all_resigned(&mut self, status: &GuestStatus) -> bool {
         let me = self.node.me.id;
         let mut others = status.roster.members().filter(|it| it.id != me);
-        others.all(|member| self.is_gone(member) || self.resigned.contains(&member.id))
+        // The last of a pair can go on with any new node, such as the one that has taken a dead member's address.
+        let is_pair = status.roster.protect && status.roster.assignments.len() < MIN_PROTECTED_MEMBERS;
+        others.all(|member| self.is_gone(member) && !is_pair || self.resigned.contains(&member.id))
     }
 
     /// Only the address that a node gives as its own counts, since the network can lead any call to any node.

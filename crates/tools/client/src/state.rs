@@ -35,7 +35,7 @@ pub struct StateFolder {
     path: PathBuf,
     /// More addresses at which its cluster's nodes may be, and the folder with their keys.
     named_cluster: Option<(Vec<SocketAddr>, PathBuf)>,
-    /// The run whose client this process is.
+    /// The run that this process has come for.
     own_run: Option<RunId>,
 }
 

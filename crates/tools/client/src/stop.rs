@@ -64,14 +64,18 @@ impl StopRequest {
 /// Ends a guest as SIGTERM to its client would, or with `force` cuts its power, and waits until it has ended.
 pub fn stop(subject: &Subject, force: bool) -> Result<(), Error> {
     match subject {
-        Subject::State(state) => stop_in_folder(state, StopRequest { signal: SIGTERM, force }),
+        Subject::State(state) => stop_in_folder(state.clone(), StopRequest { signal: SIGTERM, force }),
         Subject::Cluster { .. } => stop_on_cluster(&mut Target::find(subject)?, force),
     }
 }
 
-fn stop_in_folder(state: &StateFolder, request: StopRequest) -> Result<(), Error> {
-    let is_attended = || state.has_client() || detach::has_background_client(state);
+fn stop_in_folder(mut state: StateFolder, request: StopRequest) -> Result<(), Error> {
     let run = state.run()?;
+    state.bind_to(run.id);
+    let state = &state;
+    let is_attended = || state.has_client() || detach::has_background_client(state);
+    // A folder takes the next run as soon as this one has ended.
+    let is_reused = || state.check_own().is_err();
     if is_attended() {
         state.check_private()?;
         if !request.force && !run.is_local() && run.stage == Stage::Started {
@@ -80,7 +84,7 @@ fn stop_in_folder(state: &StateFolder, request: StopRequest) -> Result<(), Error
         }
         request.post(state)?;
         let mut explain_at = Some(Instant::now() + CLIENT_PATIENCE);
-        while is_attended() {
+        while is_attended() && !is_reused() {
             if explain_at.take_if(|&mut time| Instant::now() > time).is_some() {
                 say(
                     "waiting for the guest's client, which has been asked to end it; Ctrl-C leaves that to it",
@@ -88,7 +92,7 @@ fn stop_in_folder(state: &StateFolder, request: StopRequest) -> Result<(), Error
             }
             sleep(INTERVAL);
         }
-        if state.run_if_any()?.is_none_or(|run| run.stage == Stage::Ended) {
+        if is_reused() || state.run_if_any()?.is_none_or(|run| run.stage == Stage::Ended) {
             return Ok(());
         }
     }

@@ -1,6 +1,6 @@
 //! Which losses the last commit would survive.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use spanvm_units::{
     Code, Epoch, MIN_COPIES, MIN_MEMBERS_FOR_TWO_LOSSES, MIN_PROTECTED_MEMBERS, NodeId, SlabId, Stripe,
@@ -33,7 +33,7 @@ impl Ledger {
     fn is_memory_held_twice(&self) -> bool {
         let is_covered = || {
             self.is_redundant() && self.view.covers_all(self.stripes_relied_on())
-                || self.spare_parities(&[]) > Some(0)
+                || self.spare_parities_off(&self.planner.bad_disks, &[]) > Some(0)
         };
         !self.commits.exposed && self.can_fail_over() && is_covered()
     }
@@ -98,11 +98,17 @@ impl Ledger {
 
     /// The fewest complete parities that any slab would have left once the `lost` members' slabs had taken theirs, unless one finds none.
     pub(super) fn spare_parities(&self, lost: &[NodeId]) -> Option<usize> {
+        self.spare_parities_off(&BTreeSet::new(), lost)
+    }
+
+    /// The same, without the second parities on some members' disks. A slab's last parity must not lie on a bad one.
+    fn spare_parities_off(&self, disks: &BTreeSet<NodeId>, lost: &[NodeId]) -> Option<usize> {
         let (view, is_whole) = (&self.view, self.commits.whole);
         let count_left = |holder: NodeId| isize::from(!lost.contains(&holder));
         // A stuck parity still serves a failover, but is promised to nobody.
         let count_parity = |holder: NodeId, code: Code| match code {
             Code::Weighted if lost.is_empty() && self.planner.stuck_parities.contains_key(&holder) => 0,
+            Code::Weighted if disks.contains(&holder) => 0,
             _ => count_left(holder),
         };
         let count_lost = |slabs: &[SlabId]| {
