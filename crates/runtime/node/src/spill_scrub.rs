@@ -19,7 +19,21 @@ pub(crate) fn run(engine: &Engine) {
     let (mut next_page, can_be_spared) = (0, || engine.is_protected() && !engine.expects_loss());
     loop {
         sleep(INTERVAL);
-        next_page = engine.pool().scrub(next_page, PAGES_AT_ONCE, can_be_spared);
+        next_page =
+            engine.pool().scrub(next_page, PAGES_AT_ONCE, || holds_for_two_commits(engine, can_be_spared));
         engine.pool().logs().scrub(PAGES_AT_ONCE * PAGE_BYTES, can_be_spared);
     }
+}
+
+/// Another member may have died unnoticed, and to stop would then be a second loss. Every member cuts the epoch after next
+/// only after this is called, so its commit rules that out.
+fn holds_for_two_commits(engine: &Engine, holds: impl Fn() -> bool) -> bool {
+    let proof = engine.membership().epoch.next().next();
+    while holds() {
+        if engine.membership().epoch >= proof {
+            return true;
+        }
+        sleep(INTERVAL);
+    }
+    false
 }

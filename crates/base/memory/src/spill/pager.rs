@@ -11,6 +11,7 @@
 //! either comes before the copy, or faults and waits for the shard's lock. It leaves only once the disk has taken it, since
 //! the host forgets a page whose write-back has failed.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::File;
 use std::io;
@@ -192,10 +193,10 @@ impl Pager {
         let mut bytes = vec![0; end.saturating_sub(first_page) * PAGE_BYTES];
         // No lock is held meanwhile, since the disk may hang. One that fails has lost nothing yet.
         if self.file.as_file().read_exact_at(&mut bytes, (first_page * PAGE_BYTES) as u64).is_ok() {
-            let may_stop = may_stop();
+            let may_stop = LazyCell::new(may_stop);
             for (page, bytes) in (first_page..).zip(bytes.chunks(PAGE_BYTES)) {
                 if let Err(error @ SpillError::Damaged(_)) = self.mend(page, checksum_of(bytes))
-                    && may_stop
+                    && *may_stop
                 {
                     (self.failures.stop)(error);
                 }
