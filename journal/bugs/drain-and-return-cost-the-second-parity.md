@@ -10,3 +10,5 @@
 and the second parity came back in membership's test world with 26 to 34 MiB of room. One run took 46 views, so the bug is not yet taken to be gone.
 
 **Test.** `tests/defects/protection/drain-and-return-cost-the-second-parity`, an expected failure.
+
+Nine more runs passed, four to six at a time on four cores. The fall back in `Batch::towards` is still there, and other amounts of room were not tried on real nodes, so it stays listed.

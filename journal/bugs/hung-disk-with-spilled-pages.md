@@ -17,3 +17,12 @@ A disk that [fails](spill-fails-in-a-rebuild.md) under spilled pages, or is [too
 **Fix.** [A second parity](../second-parity.md). The node that hangs falls silent, and is one of two losses. If it does so before the other has been dropped, the guest freezes until both are evicted.
 
 **Test.** `tests/defects/stalls/hung-disk-with-spilled-pages`.
+
+## Among four nodes (open)
+
+With two parities, `stalls/hung-spill-among-four` passed in six runs of six: the first node is dropped before a worker touches the hung disk, and the second then fails over too.
+A guest that writes to spilled pages would hang that worker sooner, and [half of the nodes cannot go on](half-cannot-go-on.md). With `--one-parity` the same script freezes.
+
+**Tried, and not kept.** The pager stopped evicting from the moment that the disk froze, so that no worker wrote to it. The switch was set by hand, on all nodes. With one parity the guest then ran 12 s after the loss.
+But the node on the hung disk grew from 70 to 85 MiB, where `--node-memory` was 48, in a guest that was idle. The other two, which then spilled nothing either, grew from 70 to 175 MiB.
+Nothing bounds that but the file's size, so a real server would run out of RAM, which loses the guest where a freeze loses nothing. It also needs a disk that still answers reads.

@@ -34,3 +34,6 @@ A disk that stays behind for 2 s loses its parity even if it is moving. One that
 
 **Test.** In `tests/defects/protection`, `slow-parity-disk-costs-its-node`, and `parity-disks-of-any-slowness`, which failed in two runs of four before the fix.
 In `memory`, `full_backlog_holds_up_no_append_and_is_behind_until_a_review`.
+
+**Checked.** The script passed in 40 runs of 40, eight at a time on four cores, and the guest stood still for at most 1.2 s. So did one shorter run each at 2, 5, 10, 15, 20, 200 and 900 ms a write.
+A guest that rewrote 512 MiB on six nodes of 300 MiB kept its parity through a loss and its repair, on a sound disk and on one where a write in 3,000 took 600 ms. In one run each it did as much work as before the fix.
