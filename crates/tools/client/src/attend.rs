@@ -39,7 +39,8 @@ use crate::terminal::{Escape, RawTerminal};
 use crate::watch::events::{self, Event};
 use crate::watch::progress::Painter;
 use crate::watch::summary;
-use crate::{Error, StateFolder, detach, ending, kernel_log, outlet, reach, say, suspend, window};
+use crate::{Error, StateFolder, Subject, detach, ending, kernel_log, outlet};
+use crate::{reach, say, status, suspend, window};
 
 /// How often the client looks whether its local nodes still exist.
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
@@ -107,10 +108,16 @@ pub(crate) fn become_client(state: &StateFolder, other_stdin: OtherStdin) -> Res
 /// Ends a guest that has no client, and writes its disk back.
 pub(crate) fn stop_as_client(state: &StateFolder, request: StopRequest) -> Result<(), Error> {
     let (mut client, run) = Client::take_over(state)?;
-    let run = match catch_up(state, run.clone()) {
+    let mut run = match catch_up(state, run.clone()) {
         Err(Error::InDoubt(_)) if request.force => run,
         run => run?,
     };
+    // No client may have seen the suspension, and a signal that is left for the job would outlast a stop that fails.
+    let is_suspended = || status(&Subject::State(state.clone())).is_ok_and(|report| report.suspended);
+    if !request.force && run.stage == Stage::Started && is_suspended() {
+        suspend::settle(state, &run, &mut client.nodes)?;
+        run = state.run()?;
+    }
     let has_work_to_save = run.has_job || run.has_image() && run.disk.is_some();
     if request.force || !has_work_to_save || run.stage != Stage::Started || run.version != VERSION {
         return ending::end(
@@ -213,9 +220,11 @@ impl Client {
 
     /// Launches the guest if it is new, sees it to its end, and returns the run's exit status.
     pub fn attend(mut self, run: &Run, follower: Follower, launch: Option<Launch>) -> Result<u8, Error> {
+        self.state.bind_to(run.id);
         let streams = follower.streams();
         let (files, owes_client) = (follower.files(), run.detached && launch.is_some());
         let outcome = self.wait_for_outcome(run, follower, launch);
+        self.state.check_own()?;
         files.iter().for_each(FileServer::finish);
         let would_end = match &outcome {
             Ok(outcome) => matches!(outcome, Outcome::Finished { .. } | Outcome::Stopped(_)),
@@ -360,6 +369,7 @@ impl Client {
         let mut boot = kernel_log::BootWatch::new(state.console_log());
         loop {
             let notice = self.inbox.recv_timeout(WATCH_INTERVAL).ok();
+            state.check_own()?;
             let lost = || {
                 let checks = self.check_local_nodes(run, &streams).and_then(|()| boot.check());
                 checks.err().map(Notice::Failed)

@@ -89,6 +89,8 @@ pub enum Error {
     Host { action: &'static str, reason: io::Error },
     #[error("{} holds no run: give the --state folder of a `spanvm run`", .0.display())]
     NoRun(PathBuf),
+    #[error("{} now holds another run: if this one's folder was renamed, `spanvm attach --state` with its new name goes on", .0.display())]
+    FolderTaken(PathBuf),
     #[error("{} is on a file system that is not mounted: if that is gone for good, remove {}", folder.display(), link.display())]
     NotMounted { folder: PathBuf, link: PathBuf },
     #[error(
@@ -288,6 +290,10 @@ pub enum Error {
         given + 1
     )]
     StdinHasGrown { given: u64 },
+    #[error(
+        "the file on standard input has changed, or may have, since the job got its first {given} bytes: pass --new-stdin with what should follow those in a pipe, or else `spanvm stop --force` and run the job again"
+    )]
+    StdinHasChanged { given: u64 },
     #[error(transparent)]
     Forward(#[from] spanvm_forward::ForwardError),
 }
