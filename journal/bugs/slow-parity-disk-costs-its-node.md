@@ -37,3 +37,4 @@ In `memory`, `full_backlog_holds_up_no_append_and_is_behind_until_a_review`.
 
 **Checked.** The script passed in 40 runs of 40, eight at a time on four cores, and the guest stood still for at most 1.2 s. So did one shorter run each at 2, 5, 10, 15, 20, 200 and 900 ms a write.
 A guest that rewrote 512 MiB on six nodes of 300 MiB kept its parity through a loss and its repair, on a sound disk and on one where a write in 3,000 took 600 ms. In one run each it did as much work as before the fix.
+With those hiccups, most nodes peaked 10 to 30 MiB higher than before the fix. After the loss, the node with the hiccups peaked at 444, 386 and 161 MiB, against 288, 269 and 200. Its share differs from run to run, and the two causes were not told apart.
