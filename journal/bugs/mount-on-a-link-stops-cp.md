@@ -6,7 +6,7 @@
 
 **Cause.** `is_wanted` takes every mount whose path the guest has, whatever is fetched, and follows links to see that. `move_mount` does not follow the link, and its failure ends the visit.
 
-**Fix.** A mount that finds no place in the guest ends a fetch only if the fetched path lies in it, or if the container was shown the guest's file there.
+**Fix.** A mount that finds no place in the guest ends a fetch only if the fetched path lies in it [or above it](cp-passes-over-a-mount.md), or if the container was shown the guest's file there.
 
 **Cost.** `cp /lib` of such a job still exits with 125.
 

@@ -22,7 +22,7 @@
 #define ROOT NOTES "/command-root"
 #define MOUNTS NOTES "/command-mounts"
 
-// What a visit fetches. NULL in process 1.
+// What a visit fetches, as a plain path. NULL in process 1.
 static const char *fetched_path;
 
 // A full disk must not stop a command that enters no container.
@@ -66,7 +66,7 @@ static bool is_wanted(const char *path) {
 
 // Any other may find no place in the guest, which has a link where the container has its /lib.
 static bool is_needed(const char *path) {
-    return was_shown(path) || path_below(path, fetched_path);
+    return was_shown(path) || path_below(path, fetched_path) || path_below(fetched_path, path);
 }
 
 // The runner still needs its own /dev and /proc. A mount that lies hidden under another has no path.
@@ -159,9 +159,22 @@ void adopt_commands_mounts(void) {
         fail("leave", MOUNTS);
 }
 
-// The same for a visit alone, while the command runs.
+// `path` as seen from `folder`, with no empty part, "." or "..". No link is followed.
+static char *plain_path(const char *folder, const char *path) {
+    char *rest = format("%s/%s", *path == '/' ? "" : folder, path), *plain = format("%s", rest), *end = plain;
+    for (char *part; (part = strsep(&rest, "/"));) {
+        if (strcmp(part, "..") == 0)
+            end = memrchr(plain, '/', end - plain) ?: plain;
+        else if (*part && strcmp(part, ".") != 0)
+            end = stpcpy(stpcpy(end, "/"), part);
+    }
+    strcpy(end, end == plain ? "/" : "");
+    return plain;
+}
+
+// `adopt_commands_mounts` for a visit alone, while the command runs.
 void borrow_commands_mounts(const char *fetched) {
-    fetched_path = fetched;
+    fetched_path = plain_path("/job", fetched);
     int space = open_commands_mounts();
     if (space < 0)
         return;
