@@ -9,6 +9,6 @@
 **Fix.** The handle also has a digest of the names that the folder had when it was opened. A listing goes on in another folder if that has the same names.
 Accepting whatever `node_of_folder` accepts would end a listing early in a copy that is not finished.
 
-**Cost.** Opening a shared folder reads its names once more. A folder that a guest of an earlier release has open still needs its own inode.
+**Cost.** Opening a shared folder reads its names once more. That is the likely reason, not traced, why opening one of 20,000 files takes 15 ms, and took 0.8 in f15e914. A folder that a guest of an earlier release has open still needs its own inode.
 
 **Test.** `tests/defects/connectors/copied-folder-stops-an-open-listing`, and `listing_does_not_go_on_without_its_folder_or_in_another_with_other_names` in hostfs.
