@@ -59,8 +59,10 @@ static void open_pipes(int standard[3]) {
     begin_counting_input(standard[0], ends[0]);
 }
 
+// How much of an unfinished line the terminal holds.
+static size_t line_bytes;
+
 static void refuse_long_lines(const char *bytes, size_t count) {
-    static size_t line_bytes;
     struct termios mode;
     if (tcgetattr(ends[0], &mode) != 0 || !(mode.c_lflag & ICANON))
         count = line_bytes = 0;
@@ -84,7 +86,8 @@ static void *pump_input(void *unused) {
         } else if (record.header.kind == RESIZE) {
             ioctl(ends[0], TIOCSWINSZ, &size);
         } else if (record.header.kind == END && isatty(ends[0])) {
-            write_all(ends[0], (char[]){CEOF}, 1);
+            // In an unfinished line, the first only hands that over.
+            write_all(ends[0], (char[]){CEOF, CEOF}, line_bytes ? 2 : 1);
         } else if (record.header.kind == END) {
             close(ends[0]);
             ends[0] = -1;

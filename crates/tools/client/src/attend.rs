@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use signal_hook::consts::{SIGHUP, SIGTERM};
 use signal_hook::iterator::Signals;
 use spanvm_board::Halt;
+use spanvm_control::SHUTDOWN_SKEW;
 use spanvm_control::folder::Lock;
 use spanvm_forward::{ForwardError, Forwarder};
 use spanvm_job::{Job, Shortfall};
@@ -232,7 +233,7 @@ impl Client {
         };
         if !would_end {
             streams.sync_stdin().unwrap_or_else(say);
-            outlet::leave_pipes();
+            outlet::leave_pipes(SHUTDOWN_SKEW);
         }
         let is_displaced = would_end && self.has_started && self.tenure.is_lost(&self.state, run);
         let outcome = if is_displaced { Err(Error::Displaced) } else { outcome };

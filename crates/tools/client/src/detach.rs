@@ -13,7 +13,7 @@ use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use signal_hook::consts::{SIGHUP, SIGTERM};
-use spanvm_control::folder;
+use spanvm_control::{SHUTDOWN_SKEW, folder};
 use spanvm_job::{JobError, if_present};
 
 use crate::attend::become_client;
@@ -119,7 +119,9 @@ pub(crate) fn attach(state: &StateFolder) -> Result<u8, Error> {
         folder::lock(&state.streams().join("attach.lock")).map_err(Error::file("write in", state.path()))?;
     let _lock = lock.ok_or_else(|| Error::ClientAttached(state.path().to_owned()))?;
     let (mut signals, mut insistence) = (heed_signals()?, Insistence::default());
-    let run = state.run()?;
+    // The folder may take another run while a slow reader holds this up.
+    let (run, state) = (state.run()?, &mut state.clone());
+    state.bind_to(run.id);
     match run.stage {
         Stage::Suspended => return Err(Error::Suspended(state.path().to_owned())),
         Stage::Ended => {}
@@ -133,7 +135,7 @@ pub(crate) fn attach(state: &StateFolder) -> Result<u8, Error> {
         for signal in signals.pending() {
             let force = insistence.handle_signal();
             if signal == SIGHUP || force && held.as_ref().is_some_and(HeldSignal::is_shutdown) {
-                leave_pipes();
+                leave_pipes(SHUTDOWN_SKEW);
                 return Ok(signal_status(signal));
             }
             held = if force { None } else { held.or_else(|| HeldSignal::hold(signal, state, &run)) };
@@ -146,9 +148,10 @@ pub(crate) fn attach(state: &StateFolder) -> Result<u8, Error> {
         }
         if let Ok(passed) = outcome.recv_timeout(INTERVAL) {
             let status = passed.and_then(|()| exit_status(state));
-            if !matches!(status, Ok(status) if status != SUSPENDED) {
-                leave_pipes();
-            }
+            state.check_own()?;
+            // Once the job has ended, a reader that is only slow is not waited for.
+            let has_ended = matches!(status, Ok(status) if status != SUSPENDED);
+            leave_pipes(if has_ended { Duration::ZERO } else { SHUTDOWN_SKEW });
             return status;
         }
     }

@@ -89,7 +89,7 @@ pub enum Error {
     Host { action: &'static str, reason: io::Error },
     #[error("{} holds no run: give the --state folder of a `spanvm run`", .0.display())]
     NoRun(PathBuf),
-    #[error("{} now holds another run: if this one's folder was renamed, `spanvm attach --state` with its new name goes on", .0.display())]
+    #[error("{} now holds another run, or a copy of this one: if its own folder was renamed, `spanvm attach --state` with its new name goes on", .0.display())]
     FolderTaken(PathBuf),
     #[error("{} is on a file system that is not mounted: if that is gone for good, remove {}", folder.display(), link.display())]
     NotMounted { folder: PathBuf, link: PathBuf },

@@ -35,8 +35,8 @@ pub struct StateFolder {
     path: PathBuf,
     /// More addresses at which its cluster's nodes may be, and the folder with their keys.
     named_cluster: Option<(Vec<SocketAddr>, PathBuf)>,
-    /// The run that this process has come for.
-    own_run: Option<RunId>,
+    /// The run that this process has come for, and the device and inode that its folder had.
+    own: Option<(RunId, Option<(u64, u64)>)>,
 }
 
 /// What was asked for, as far as it matters after the boot. Its paths are absolute.
@@ -207,12 +207,16 @@ impl StateFolder {
     }
 
     fn new(path: PathBuf) -> Self {
-        Self { path, named_cluster: None, own_run: None }
+        Self { path, named_cluster: None, own: None }
     }
 
-    /// From now on, any other run that is found under this name is an error.
+    /// From now on, any other run that is found under this name is an error, and so is a copy of this one.
     pub(crate) fn bind_to(&mut self, run: RunId) {
-        self.own_run = Some(run);
+        self.own = Some((run, self.identity()));
+    }
+
+    fn identity(&self) -> Option<(u64, u64)> {
+        fs::metadata(&self.path).ok().map(|it| (it.dev(), it.ino()))
     }
 
     /// The folder may have been renamed or removed, and another made in its place.
@@ -273,7 +277,9 @@ impl StateFolder {
             io::ErrorKind::NotFound => Error::NoRun(self.path.clone()),
             _ => Error::file("read", &path)(error),
         })?;
-        if self.own_run.is_some_and(|own| own != run.id) {
+        if self.own.is_some_and(|(own, folder)| {
+            own != run.id || folder.zip(self.identity()).is_some_and(|(was, is)| was != is)
+        }) {
             return Err(Error::FolderTaken(self.path.clone()));
         }
         if let (Nodes::Cluster(known), Some((named, keys))) = (&mut run.nodes, &self.named_cluster) {

@@ -231,7 +231,11 @@ impl Stdin {
         if signalled.is_none() {
             copied::end_doubt(&writer_path(state)).map_err(Error::file("write in", &state.streams()))?;
         }
+        // A file that was moved to another disk is known by its new inode from now on.
+        let has_moved =
+            matches!(source, Source::File { .. }) && same.as_ref().is_some_and(|it| it.source != source);
         let record = match same {
+            Some(record) if has_moved => Record { source, name: own_name(), ..record },
             Some(record) => record,
             None => {
                 let (name, position) = (own_name(), read_ahead::position().unwrap_or(0));
@@ -248,6 +252,9 @@ impl Stdin {
                 job.reread_stdin(&stdin.file, stdin.record.offset, stdin.record.position)?
             }
             _ => {}
+        }
+        if has_moved {
+            stdin.save()?;
         }
         copied::end_doubt(&stdin.path).map_err(Error::file("write", &stdin.path))?;
         Ok(Some(stdin))

@@ -37,6 +37,7 @@ pub(crate) struct StopRequest {
 
 impl StopRequest {
     pub fn post(self, state: &StateFolder) -> Result<(), Error> {
+        state.check_own()?;
         folder::save_json(&Self::path(state), &self).map_err(Error::file("write", &Self::path(state)))
     }
 

@@ -9,7 +9,6 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use spanvm_control::SHUTDOWN_SKEW;
 
 use super::file::OutputFile;
 use super::identity::sync_data;
@@ -90,8 +89,8 @@ fn write_backlog() {
 }
 
 /// For a client that leaves its job to another. It writes to no pipe after this, and [records](super::unread) what a dead reader has left.
-pub(crate) fn leave_pipes() {
-    let deadline = Instant::now() + SHUTDOWN_SKEW;
+pub(crate) fn leave_pipes(patience: Duration) {
+    let deadline = Instant::now() + patience;
     let pipes = PIPES.lock().clone();
     // A write that waits ends when its reader does.
     for pipe in pipes.iter().filter_map(|pipe| pipe.try_lock_until(deadline)) {
