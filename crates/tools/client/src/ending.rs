@@ -74,6 +74,8 @@ pub(crate) fn end(
 /// No node writes to a suspended guest's disk. So it is written back first, and if that fails, the snapshot is not given up.
 fn save_suspended_disk(state: &StateFolder) -> Result<Option<Recovered>, Error> {
     let Some(run) = state.run().ok().filter(|run| run.stage == Stage::Suspended) else { return Ok(None) };
+    // A folder that cannot note the end would go on offering a snapshot that the nodes have given up.
+    state.save_run(&run)?;
     let Some(disk) = &run.disk else { return Ok(None) };
     // The folder may be a copy, whose guest has been resumed.
     if Survey::of(state, &run)?.best.is_some() {
