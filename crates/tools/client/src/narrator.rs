@@ -60,7 +60,7 @@ impl Narrator {
         Self {
             state: state.clone(),
             how_to_give_up: format!(
-                "to give up, send this client SIGTERM, or if the silent nodes are dead, `spanvm stop --force --state {path}`; any --disk is then saved"
+                "to give up, send this client SIGTERM, or if the silent nodes are dead, `spanvm stop --force --state {path}`; any --disk is then saved, if its newest copy can be proven"
             ),
             told: HashSet::new(),
             rollback_told: ViewId::default(),
