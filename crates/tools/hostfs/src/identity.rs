@@ -73,10 +73,20 @@ impl SharedFiles {
         })
     }
 
-    /// A share's top has one node for good, so another folder takes its place only at the user's word.
+    /// A share's top has one node for good, so another folder takes its place only at the user's word. So does the bare
+    /// folder that a file system leaves where the guest has found it mounted.
     fn node_of_folder(&self, path: &Path, first: u64, identity: u64) -> io::Result<u64> {
+        let was_mount = self.nodes.was_mount(path);
         let known = self.ledger.lock().folders(first).to_vec();
-        if let Some(folder) = known.iter().find(|it| it.identity == identity) {
+        let lacks_mount = |parent| {
+            was_mount
+                && known.last().is_none_or(|last| last.parent == parent)
+                && !self.tree.is_mount(path)
+                && !self.witness.passes_errors()
+        };
+        if let Some(folder) = known.iter().rfind(|it| it.identity == identity)
+            && (known.last().is_some_and(|last| last.node == folder.node) || !lacks_mount(folder.parent))
+        {
             return Ok(folder.node);
         }
         let parent = match path.parent().filter(|it| !it.as_os_str().is_empty()) {
@@ -87,16 +97,17 @@ impl SharedFiles {
             None if self.has_all_that_was_inherited(path) => first,
             _ if parent == TOP && self.witness.passes_errors() => first,
             Some(last) if last.parent == parent && self.has_all_that_was_given(path) => last.node,
-            _ if parent == TOP => return Err(error(libc::ESTALE)),
+            _ if parent == TOP || lacks_mount(parent) => return Err(error(libc::ESTALE)),
             _ => vary(first, identity),
         };
         if known.is_empty() {
             self.note_inherited(path)?;
         }
-        self.ledger
-            .lock()
-            .record(Entry::Folder { first, folder: Folder { node, identity, parent } })
-            .map(|()| node)
+        self.ledger.lock().record(Entry::Folder { first, folder: Folder { node, identity, parent } })?;
+        if self.tree.is_mount(path) {
+            self.nodes.note_mount(path)?;
+        }
+        Ok(node)
     }
 
     /// Whether a folder has every name that the guest last found below it, and the bytes and links that it has had.

@@ -20,7 +20,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::error;
 use crate::tree::Tree;
-use crate::version::Version;
+use crate::version::{Version, digest, vary};
 
 /// The top folder's number, which FUSE fixes. Zero means that there is no such file.
 pub(crate) const TOP: u64 = 1;
@@ -66,6 +66,16 @@ impl Nodes {
         known().or_else(after_search).ok_or(error(libc::ESTALE))
     }
 
+    /// This is kept here, since a crash of the machine costs both its mounts and the ledger.
+    pub fn note_mount(&self, path: &Path) -> io::Result<()> {
+        self.add(path, mount_mark(path)).map(drop)
+    }
+
+    /// Whether the guest has ever found a file system mounted there.
+    pub fn was_mount(&self, path: &Path) -> bool {
+        self.paths.lock().contains_key(&mount_mark(path))
+    }
+
     /// The known paths below a folder.
     pub fn below(&self, folder: &Path) -> HashSet<PathBuf> {
         self.paths
@@ -92,6 +102,11 @@ impl Nodes {
             }
         }
     }
+}
+
+/// A second number of a mount point's, which the guest is never given.
+fn mount_mark(path: &Path) -> u64 {
+    vary(digest(path), TOP)
 }
 
 /// A record has a checksum, since a loss of power may leave part of one.

@@ -70,6 +70,11 @@ impl Tree {
         }
     }
 
+    /// A share's top does not count as one.
+    pub fn is_mount(&self, path: &Path) -> bool {
+        path.parent().zip(path.file_name()).is_some_and(|(folder, name)| self.mounts_in(folder)(name))
+    }
+
     /// What is not shown is not there.
     pub fn metadata(&self, path: &Path) -> io::Result<Metadata> {
         self.find(path)?.ok_or(error(libc::ENOENT))
