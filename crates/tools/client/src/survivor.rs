@@ -44,8 +44,9 @@ pub(crate) fn has_given_up(
     let next = |last| Warrant::after(last, survivor.id, gone, own.epoch);
     let grants = |folder: &Path| record(folder, target.run, next);
     // Every caller asks in the same order, so of two rivals one is refused before it has barred the other.
-    let is_barred = witness::folders(target.run).any(|folder| matches!(grants(&folder), Ok(false)))
-        || !grants(state.path())?;
+    // Only the state folder can fail the command, so it comes before anything has been recorded.
+    let is_barred = !grants(state.path())?
+        || witness::folders(target.run).any(|folder| matches!(grants(&folder), Ok(false)));
     // With no last one, a warrant ends no later than any folder's record of it.
     let Some(warrant) = next(None).filter(|_| !is_barred) else {
         return refuse("the other node has been evicted already, so only this one can go on");
