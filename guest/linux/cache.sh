@@ -52,6 +52,7 @@ cached() (
 # publish FILE FOLDER: copies a file, holes kept, so that no reader sees half of it.
 publish() {
     local target=$2/${1##*/}
-    cp --sparse=always "$1" "$target.partial"
-    mv "$target.partial" "$target"
+    # Either name may be another user's link.
+    cp -T --remove-destination --sparse=always "$1" "$target.partial"
+    mv -T "$target.partial" "$target"
 }

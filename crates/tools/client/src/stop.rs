@@ -38,6 +38,14 @@ pub(crate) struct StopRequest {
 impl StopRequest {
     pub fn post(self, state: &StateFolder) -> Result<(), Error> {
         state.check_own()?;
+        // All who post share one draft.
+        let lock_path = state.streams().join("stop.lock");
+        let _turn = loop {
+            match folder::lock(&lock_path).map_err(Error::file("write", &lock_path))? {
+                Some(lock) => break lock,
+                None => sleep(INTERVAL),
+            }
+        };
         folder::save_json(&Self::path(state), &self).map_err(Error::file("write", &Self::path(state)))
     }
 
