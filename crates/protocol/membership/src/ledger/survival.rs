@@ -108,7 +108,7 @@ impl Ledger {
         // A stuck parity still serves a failover, but is promised to nobody.
         let count_parity = |holder: NodeId, code: Code| match code {
             Code::Weighted if lost.is_empty() && self.planner.stuck_parities.contains_key(&holder) => 0,
-            Code::Weighted if disks.contains(&holder) => 0,
+            Code::Weighted if disks.contains(&holder) && view.shape.tolerance.logs_parity() => 0,
             _ => count_left(holder),
         };
         let count_lost = |slabs: &[SlabId]| {
