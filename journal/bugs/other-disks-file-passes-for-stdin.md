@@ -1,0 +1,11 @@
+# A file on another disk is refused as the changed stdin
+
+**Found by** a separate review of the changes to the client.
+
+**How it showed.** The rest of an input was in a new file on another file system, with the first file's inode number. `attach --new-stdin` exited with 125, and said that the file had changed. Nothing was lost.
+
+**Cause.** From reading: `refuse_repeat` compares inode numbers without devices. Until it [refused every change](overwritten-stdin-passes-for-grown.md), only a longer file could be mistaken so.
+
+**Fix.** None yet.
+
+**Test.** `tests/defects/results/other-disks-file-passes-for-stdin`.
