@@ -198,6 +198,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [pairs](pairs.md) | How a guest on two nodes outlives either, and who decides which goes on. |
 | [x86-stack](x86-stack.md) | Giving an emulated program a stack that follows its limit. |
 | [fifteenth-check](fifteenth-check.md) | Reviews of pairs, upgrades and real assemblers, the main job with a kill, and old suspicions. |
+| [sixteenth-check](sixteenth-check.md) | Reviews of all that changed since f15e914, the last checks, and what the fixes cost. |
 | [checking-chunks](checking-chunks.md) | Replaying every chunk that commits, and racing them on real nodes. |
 | [fuzzing](fuzzing.md) | Everything that reads input. |
 | [reach](reach.md) | Showing that the fault tests reach what they claim to. |

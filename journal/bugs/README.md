@@ -265,6 +265,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [attach-behind-a-full-pipe-is-deaf](attach-behind-a-full-pipe-is-deaf.md) | `attach` to a detached job is deaf behind a full pipe | mended |
 | [attach-misses-a-lost-result](attach-misses-a-lost-result.md) | `attach` missed a result that had been lost | mended |
 | [backup-one-write-behind-passes](backup-one-write-behind-passes.md) | A backup that was one write behind passed for the newest | mended |
+| [bad-disk-discounts-a-parity-in-ram](bad-disk-discounts-a-parity-in-ram.md) | A bad disk held output, although its node's parity was in RAM | mended |
 | [bad-plan-ends-every-node](bad-plan-ends-every-node.md) | A bad plan would end every node, or lower protection unseen | mended |
 | [bad-sectors-defeat-recovery](bad-sectors-defeat-recovery.md) | One unreadable block in each replica defeated recovery | mended |
 | [callers-retry-in-step](callers-retry-in-step.md) | Many callers of a small server wait for minutes | **open** |
@@ -281,11 +282,14 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [container-on-a-disk-loses-its-links](container-on-a-disk-loses-its-links.md) | A container on a `--disk` lost a link for good | mended |
 | [container-writes-into-memory](container-writes-into-memory.md) | A container's new top folders were in memory | mended |
 | [containers-link-hides-tmp](containers-link-hides-tmp.md) | A container's link had an input cover `/tmp` | mended |
+| [copied-folder-splits-a-pair](copied-folder-splits-a-pair.md) | Both sides of a split pair go on, from two copies of the state folder | mended |
 | [copied-folder-stops-an-open-listing](copied-folder-stops-an-open-listing.md) | An exact copy of a share stops a job that is listing it | mended |
+| [copy-in-its-place-ends-the-guest](copy-in-its-place-ends-the-guest.md) | A copy in the state folder's place ended the guest | mended |
 | [copy-of-a-share-is-refused](copy-of-a-share-is-refused.md) | An exact copy of a share was refused | mended |
 | [cp-follows-a-containers-link](cp-follows-a-containers-link.md) | `cp` follows a container's link in the guest's root | mended |
 | [cp-from-folders-empties-the-users-input](cp-from-folders-empties-the-users-input.md) | `cp` from a kept disk emptied the user's own input | mended |
 | [cp-mixes-two-versions](cp-mixes-two-versions.md) | `cp` gave a mixture of two versions of a file | mended |
+| [cp-passes-over-a-mount](cp-passes-over-a-mount.md) | `cp` gives the guest's file in place of a container's mount | mended |
 | [cp-waits-for-a-containers-share](cp-waits-for-a-containers-share.md) | `cp` waited for a client | mended |
 | [cut-container-empties-a-mounted-folder](cut-container-empties-a-mounted-folder.md) | After a cut, a folder that a container had mounted is given as an empty one | mended |
 | [damaged-layer-passes](damaged-layer-passes.md) | A damaged layer gave old or changed bytes | mended |
@@ -293,9 +297,12 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [damaged-second-parity-kills-at-suspend](damaged-second-parity-kills-at-suspend.md) | Damage to the second parity ends nodes at a suspension | mended |
 | [damaged-spool-passes-for-stdin](damaged-spool-passes-for-stdin.md) | Damage to the spool of stdin reaches the job | mended |
 | [dead-parity-disk-goes-unnoticed](dead-parity-disk-goes-unnoticed.md) | A dead disk under the second parity goes unnoticed | mended |
+| [dead-parity-opens-the-gate](dead-parity-opens-the-gate.md) | Output left on the strength of a parity whose disk was known to have failed | mended |
+| [dead-reader-hides-a-gap](dead-reader-hides-a-gap.md) | A detached job's `attach` skipped what a dead reader had left | mended |
 | [death-between-two-stamps](death-between-two-stamps.md) | A node that died between two disks' stamps left a copy that was refused | mended |
 | [deleted-files-keep-their-room](deleted-files-keep-their-room.md) | Deleted files keep their room on the nodes | mended |
 | [detached-job-shows-an-older-log](detached-job-shows-an-older-log.md) | A detached job's output began with a file of the user's | mended |
+| [disk-from-folders-fails-the-resumed-run](disk-from-folders-fails-the-resumed-run.md) | A run takes its own disk for a change after `recover-disk --from` | **open** |
 | [drain-and-return-cost-the-second-parity](drain-and-return-cost-the-second-parity.md) | On small folders, a drain and a return cost the second parity | **open** |
 | [drain-refused-by-a-new-life](drain-refused-by-a-new-life.md) | `drain` says that it is refused, and the node is drained all the same | mended |
 | [each-opening-rereads-a-share](each-opening-rereads-a-share.md) | Each opening of a fresh shared file read all of it | mended |
@@ -306,19 +313,24 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [early-signal-misses-execs-command](early-signal-misses-execs-command.md) | An early signal misses the command of `exec` | mended |
 | [emptied-replica-passes-for-zeros](emptied-replica-passes-for-zeros.md) | A replica whose files were emptied passed for a disk of zeros | mended |
 | [emulator-passes-for-work](emulator-passes-for-work.md) | The unpacked emulator passed for a job's work | mended |
+| [evict-refused-after-a-second-resume](evict-refused-after-a-second-resume.md) | `evict` is refused for a pair that was resumed a second time | **open** |
 | [evict-tells-a-new-life](evict-tells-a-new-life.md) | `evict` does nothing for over half a minute if the other lost node has been started again | mended |
-| [exec-into-head-swallows-the-list](exec-into-head-swallows-the-list.md) | `exec` into `head` swallows the list of a `while read` loop | **partly open** |
+| [exec-into-head-swallows-the-list](exec-into-head-swallows-the-list.md) | `exec` into `head` swallows the list of a `while read` loop | mended |
 | [exec-rereads-a-file-in-an-older-guest](exec-rereads-a-file-in-an-older-guest.md) | `exec` never moves its stdin in a guest of f15e914 | mended |
 | [failed-disk-opens-the-gate](failed-disk-opens-the-gate.md) | One loss beside a failed disk lets output leave unprotected | mended |
+| [failed-evict-bars-the-other-node](failed-evict-bars-the-other-node.md) | An `evict` that fails bars the other node of a pair | mended |
 | [failed-note-passes-for-a-witness](failed-note-passes-for-a-witness.md) | A note that failed passed for proof that a snapshot was spent | mended |
 | [failed-note-stays-original](failed-note-stays-original.md) | A generation that missed a note still passed for an original | mended |
 | [failed-stop-ends-the-job-later](failed-stop-ends-the-job-later.md) | A `stop` that failed ended the job later, or gave a snapshot up | mended |
+| [failed-stop-kills-a-survivors-job](failed-stop-kills-a-survivors-job.md) | A stop that fails on the last of a pair ends the job later | mended |
+| [failed-stop-kills-a-suspended-job](failed-stop-kills-a-suspended-job.md) | A stop that fails ends a job that was suspended with no client | mended |
 | [failed-stop-passes-read-errors](failed-stop-passes-read-errors.md) | A `stop` that failed has read errors passed to the job | mended |
 | [first-x86-program-needs-root](first-x86-program-needs-root.md) | A first x86-64 program needs root | mended |
 | [flipped-seal-shortens-the-disk](flipped-seal-shortens-the-disk.md) | A flipped bit in a seal shortened the disk | mended |
 | [followed-file-never-grows](followed-file-never-grows.md) | An open shared file never grew | mended |
 | [forced-stop-misses-another-protocol](forced-stop-misses-another-protocol.md) | `stop --force` leaves a cluster's job of another protocol running | mended |
 | [full-disk-repeats-unread-output](full-disk-repeats-unread-output.md) | A full disk repeats the output that a hangup saved | mended |
+| [full-folder-strands-a-snapshot](full-folder-strands-a-snapshot.md) | A `stop` that cannot write its folder strands a snapshot | mended |
 | [full-node-exits-on-waking](full-node-exits-on-waking.md) | A node with a full disk exited when it should have joined again | mended |
 | [full-nodes-exit-with-the-disk](full-nodes-exit-with-the-disk.md) | Nodes with full disks exited before they had given the disk back | mended |
 | [full-stderr-deafens-the-client](full-stderr-deafens-the-client.md) | A full pipe on stderr makes the client deaf to signals | mended |
@@ -331,6 +343,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [guest-reaches-another-run](guest-reaches-another-run.md) | A guest read another run's key, and replaced its files | mended |
 | [guest-replaces-generation](guest-replaces-generation.md) | A result replaced the generation of `--disk` | mended |
 | [half-cannot-go-on](half-cannot-go-on.md) | Half of three or four nodes cannot go on | **open** |
+| [halted-pair-refuses-evict](halted-pair-refuses-evict.md) | A guest that had powered off could not be given a node | mended |
 | [hangup-behind-tee-drops-output](hangup-behind-tee-drops-output.md) | A hangup behind `tee` dropped output | mended |
 | [hangup-cuts-piped-input](hangup-cuts-piped-input.md) | A hangup ended the input of a job that ran on | mended |
 | [hangup-gives-one-job-anothers-output](hangup-gives-one-job-anothers-output.md) | A hangup gives one job another's output | mended |
@@ -342,6 +355,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [hung-replicas-silence-the-guest](hung-replicas-silence-the-guest.md) | Output waits while the disks under all replicas hang | **open** |
 | [hung-witness-stops-output](hung-witness-stops-output.md) | A hung witness stopped all output | **partly open** |
 | [ignored-interrupt-ends-the-job](ignored-interrupt-ends-the-job.md) | An ignored SIGINT ended the job | mended |
+| [image-build-follows-a-strangers-link](image-build-follows-a-strangers-link.md) | `image build` wrote through another user's link | mended |
 | [image-build-shows-private-files](image-build-shows-private-files.md) | Other users could read `--add` files during a build | mended |
 | [image-build-writes-on-the-host](image-build-writes-on-the-host.md) | `image build` overwrote the host's files | mended |
 | [image-size-fills-the-host](image-size-fills-the-host.md) | `image build` took a 64th of `--size` on the host | mended |
@@ -364,7 +378,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [last-parity-goes-unsaid](last-parity-goes-unsaid.md) | The client does not always say that the guest is on its last parity | mended |
 | [last-parity-is-not-saved](last-parity-is-not-saved.md) | A snapshot left out the last parity | mended |
 | [lent-hart-runs-twice](lent-hart-runs-twice.md) | A lent hart's work was done twice | mended |
-| [limit-breaks-a-saved-image](limit-breaks-a-saved-image.md) | A limit on address space keeps a saved image from opening | **partly open** |
+| [limit-breaks-a-saved-image](limit-breaks-a-saved-image.md) | A limit on address space keeps a saved image from opening | mended |
 | [link-name-reaches-the-terminal](link-name-reaches-the-terminal.md) | A link's name reached the terminal raw | mended |
 | [link-outlives-its-container](link-outlives-its-container.md) | A link gave the guest's file once its container was gone | mended |
 | [link-to-a-containers-mount-is-empty](link-to-a-containers-mount-is-empty.md) | A link to a command's own mount gave an empty folder | mended |
@@ -373,8 +387,10 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [linked-container-goes-stale](linked-container-goes-stale.md) | A hard link on the host made a shared container's file pass for missing | mended |
 | [linked-tmp-fails-the-results](linked-tmp-fails-the-results.md) | A linked `/tmp` costs a container its results | mended |
 | [links-fill-cps-memory](links-fill-cps-memory.md) | Links filled the memory of `cp` | mended |
+| [list-forgets-a-moved-run](list-forgets-a-moved-run.md) | `list` forgot a run that was resumed from a moved folder | mended |
 | [live-writer-stays-in-doubt](live-writer-stays-in-doubt.md) | A writer that has outlived a hangup stays in doubt | mended |
 | [logs-ends-well-at-a-suspension](logs-ends-well-at-a-suspension.md) | `logs --follow` succeeded at a suspension | mended |
+| [lone-survivor-says-recovering](lone-survivor-says-recovering.md) | The last of a pair said `recovering` for ever | mended |
 | [long-repair-ends-exec](long-repair-ends-exec.md) | A long repair ends `exec` | mended |
 | [loop-mount-cannot-be-written](loop-mount-cannot-be-written.md) | `mount -o loop` fails unless it is read-only | mended |
 | [loop-mount-on-the-disk-not-synced](loop-mount-on-the-disk-not-synced.md) | A loop mount on `--disk` was not synced | mended |
@@ -386,15 +402,19 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [mended-disks-stay-bad](mended-disks-stay-bad.md) | Disks that have room again leave the guest unprotected for ever longer | mended |
 | [mended-losses-eat-the-snapshots-room](mended-losses-eat-the-snapshots-room.md) | Mended losses used up a snapshot's room | mended |
 | [merged-streams-tear-lines](merged-streams-tear-lines.md) | With `2>&1`, lines are torn | mended |
+| [mount-below-a-share-goes-missing](mount-below-a-share-goes-missing.md) | A mount below a share went missing, and the job saw an empty folder | **partly open** |
 | [mount-on-a-link-stops-cp](mount-on-a-link-stops-cp.md) | A mount where the guest has a link stops every `cp` | mended |
 | [mount-on-run-hides-a-container](mount-on-run-hides-a-container.md) | A mount on `/run` makes a kept disk forget its containers | mended |
 | [moved-folder-drops-unread-output](moved-folder-drops-unread-output.md) | A refused pipe deletes the output that a hangup saved | mended |
 | [moved-guest-gets-no-client](moved-guest-gets-no-client.md) | A guest that has moved to other servers gets no client | mended |
 | [moved-out-overwrites-old-results](moved-out-overwrites-old-results.md) | Results followed an `--out` that had been moved away | mended |
 | [moved-project-is-made-anew](moved-project-is-made-anew.md) | `resume` made a moved project's old folder anew | mended |
+| [moved-stdin-is-read-again](moved-stdin-is-read-again.md) | A file on stdin that had been moved was read again | mended |
 | [moved-stdin-is-refused](moved-stdin-is-refused.md) | A copy of the file on stdin is refused | mended |
 | [next-run-erases-detached-output](next-run-erases-detached-output.md) | The next run erased a detached job's output | mended |
-| [node-stays-silent-after-a-stop](node-stays-silent-after-a-stop.md) | A node stayed silent after a stop, and another went unnoticed | **partly open** |
+| [next-run-gives-attach-its-status](next-run-gives-attach-its-status.md) | A slow `attach` took the next run's status | mended |
+| [node-stays-silent-after-a-stop](node-stays-silent-after-a-stop.md) | A node stayed silent after a stop, and another went unnoticed | mended |
+| [old-client-ends-the-next-run](old-client-ends-the-next-run.md) | A client ended the next run under its state folder's name | mended |
 | [older-build-freezes-the-guest](older-build-freezes-the-guest.md) | A stranger's unreadable message undid an epoch | mended |
 | [older-node-fails-a-suspend](older-node-fails-a-suspend.md) | One node of an older release fails a `suspend` that worked | mended |
 | [older-root-disk-passes-beside-a-disk](older-root-disk-passes-beside-a-disk.md) | A root disk that was put back in use passed beside a `--disk` | mended |
@@ -403,8 +423,10 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [one-full-folder-stops-three-nodes](one-full-folder-stops-three-nodes.md) | One full or hung folder stops a guest that is left with three nodes | mended |
 | [one-loss-takes-both-parities](one-loss-takes-both-parities.md) | One loss takes both parities | mended |
 | [one-parity-by-default](one-parity-by-default.md) | The full size could get one parity unasked | mended |
+| [other-disks-file-passes-for-stdin](other-disks-file-passes-for-stdin.md) | A file on another disk is refused as the changed stdin | **open** |
 | [out-on-fuse-loses-its-times](out-on-fuse-loses-its-times.md) | `--out` on bindfs loses its times | mended |
 | [out-without-modes](out-without-modes.md) | No result reached an `--out` that refuses `chmod` | mended |
+| [overwritten-stdin-passes-for-grown](overwritten-stdin-passes-for-grown.md) | A file on stdin that was overwritten passed for one that had grown | mended |
 | [own-lib64-breaks-x86](own-lib64-breaks-x86.md) | Libraries at `/lib64` stopped every x86-64 program | mended |
 | [own-path-makes-x86-macos](own-path-makes-x86-macos.md) | With its own PATH, an x86-64 program was said to be for macOS | mended |
 | [parallel-runs-swallow-the-list](parallel-runs-swallow-the-list.md) | Runs side by side swallow the list of a `while read` loop | mended |
@@ -412,15 +434,17 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [parity-never-leaves-a-dead-disk](parity-never-leaves-a-dead-disk.md) | The second parity never leaves a dead disk | mended |
 | [pinned-snapshot-needs-its-cores](pinned-snapshot-needs-its-cores.md) | A pinned guest cannot be resumed on fewer cores | mended |
 | [prompt-attach-takes-a-cut-pipe](prompt-attach-takes-a-cut-pipe.md) | An `attach` that comes at once takes a dying pipe for ended | mended |
+| [quiet-job-hides-a-dead-reader](quiet-job-hides-a-dead-reader.md) | A quiet job hid its dead reader | mended |
 | [read-only-containers-share-changes](read-only-containers-share-changes.md) | Two read-only containers shared their changes | mended |
 | [readers-keep-a-recalled-page](readers-keep-a-recalled-page.md) | With chunks, readers could keep a page that was recalled | mended |
+| [rebuild-waits-for-a-parity-write](rebuild-waits-for-a-parity-write.md) | A rebuild waited for a write of the second parity | mended |
 | [recovered-disk-fails-the-resumed-run](recovered-disk-fails-the-resumed-run.md) | A run takes its own recovered disk for a change | mended |
 | [recovery-smears-a-live-disk](recovery-smears-a-live-disk.md) | A recovery from a running guest's folders gave a disk that never was | mended |
 | [refused-evict-takes-effect](refused-evict-takes-effect.md) | An `evict` that was refused takes effect later | mended |
 | [released-kept-disk-is-called-unclean](released-kept-disk-is-called-unclean.md) | `cp` called the kept disk of a job that ended well unclean | mended |
 | [released-stdin-is-refused](released-stdin-is-refused.md) | A job that 0.1.0 suspended is refused its own stdin | mended |
 | [removed-shared-file-stays](removed-shared-file-stays.md) | A file that was a share by itself outlived its removal | mended |
-| [renamed-node-exits-with-the-disk](renamed-node-exits-with-the-disk.md) | A node whose folder was renamed exits when its guest ends | **open** |
+| [renamed-node-exits-with-the-disk](renamed-node-exits-with-the-disk.md) | A node whose folder was renamed exits when its guest ends | mended |
 | [repacked-layer-gets-the-guests-files](repacked-layer-gets-the-guests-files.md) | A layer that is packed again gets the guest's files | mended |
 | [repair-uses-up-the-grace](repair-uses-up-the-grace.md) | A repair used up a job's grace | mended |
 | [replaced-servers-cost-the-proof](replaced-servers-cost-the-proof.md) | Replacing most servers costs the proof of the newest disk | **open** |
@@ -442,15 +466,17 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [rewritten-container-stays-old](rewritten-container-stays-old.md) | A rewritten archive gave the old container | mended |
 | [rewritten-file-stops-cp](rewritten-file-stops-cp.md) | `cp` stops at a file that is being rewritten | mended |
 | [riscv-container-called-emulated](riscv-container-called-emulated.md) | A container for RISC-V was called emulated | mended |
+| [rm-misses-moved-folders](rm-misses-moved-folders.md) | `rm` could not free replicas whose folders had moved | mended |
 | [rolling-upgrade-stalls-idle-guest](rolling-upgrade-stalls-idle-guest.md) | A rolling upgrade stalls an idle guest of 384 vCPUs | **open** |
 | [run-swallows-unread-stdin](run-swallows-unread-stdin.md) | `run` swallowed the list of a `while read` loop | mended |
-| [same-descriptor-repeats-stdin](same-descriptor-repeats-stdin.md) | With `--new-stdin`, the same open file is read again | **partly open** |
+| [same-descriptor-repeats-stdin](same-descriptor-repeats-stdin.md) | With `--new-stdin`, the same open file is read again | mended |
 | [same-pipe-dies-after-the-client](same-pipe-dies-after-the-client.md) | A pipe that died after its client passed for ended | mended |
 | [saving-nodes-desert-a-live-guest](saving-nodes-desert-a-live-guest.md) | Nodes leave a guest that is being saved, although it could go on | mended |
 | [saving-pair-takes-no-node](saving-pair-takes-no-node.md) | A pair that loses a member in a suspension takes no new node | mended |
 | [script-goes-on-after-ctrl-c](script-goes-on-after-ctrl-c.md) | A script goes on after Ctrl-C has ended its `run` | mended |
 | [script-on-the-path-is-not-found](script-on-the-path-is-not-found.md) | A script on the PATH is called missing | mended |
 | [script-with-crlf-is-not-found](script-with-crlf-is-not-found.md) | A script with CRLF was called missing | mended |
+| [scrub-stops-a-node-beside-a-loss](scrub-stops-a-node-beside-a-loss.md) | The scrub stopped a node just after another had died | mended |
 | [second-eviction-stops-the-log](second-eviction-stops-the-log.md) | A second eviction among four nodes stopped the log | mended |
 | [second-slurm-job-suspends-the-first](second-slurm-job-suspends-the-first.md) | A second Slurm job suspends the guest of the first | mended |
 | [setsid-command-joins-its-sibling](setsid-command-joins-its-sibling.md) | A command of the job that has its own session joins another | mended |
@@ -470,7 +496,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [sigterm-in-a-freeze-hangs-the-failover](sigterm-in-a-freeze-hangs-the-failover.md) | A SIGTERM in a freeze hangs the failover | mended |
 | [sigterm-lost-after-a-closed-pipe](sigterm-lost-after-a-closed-pipe.md) | SIGTERM never reaches a job whose reader has gone | mended |
 | [slow-discard-passes-for-a-hang](slow-discard-passes-for-a-hang.md) | A long discard passed for a hung disk | mended |
-| [slow-parity-disk-costs-its-node](slow-parity-disk-costs-its-node.md) | A slow disk under the second parity costs its node | **open** |
+| [slow-parity-disk-costs-its-node](slow-parity-disk-costs-its-node.md) | A slow disk under the second parity costs its node | mended |
 | [slurm-cannot-resume-open-stdin](slurm-cannot-resume-open-stdin.md) | The Slurm script could not resume a job whose stdin was open | mended |
 | [slurm-kills-a-detached-job](slurm-kills-a-detached-job.md) | The Slurm script kills a detached job, and exits with 0 | mended |
 | [slurm-kills-a-waiting-guest](slurm-kills-a-waiting-guest.md) | The Slurm script kills a guest that waits for its client | mended |
@@ -488,9 +514,16 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [steady-caller-is-cut-off](steady-caller-is-cut-off.md) | A slow caller is cut off at a job's end | mended |
 | [stop-between-stamps-refuses-the-disk](stop-between-stamps-refuses-the-disk.md) | A forced stop between two stamps refuses the disk | mended |
 | [stop-by-key-drops-held-output](stop-by-key-drops-held-output.md) | `stop --config` discarded output that nobody had read | mended |
+| [stop-by-key-waits-for-a-survivor](stop-by-key-waits-for-a-survivor.md) | `stop --config` waits for ever for the last of a pair | mended |
 | [stop-cuts-a-released-guests-power](stop-cuts-a-released-guests-power.md) | A plain `stop` cut the power of another build's job | mended |
+| [stop-ends-the-next-run](stop-ends-the-next-run.md) | `stop` ended the next run in the same folder | mended |
+| [stop-gives-up-an-older-snapshot](stop-gives-up-an-older-snapshot.md) | A failed `stop` gives up an earlier release's snapshot | mended |
+| [stop-goes-on-to-the-next-run](stop-goes-on-to-the-next-run.md) | `stop` went on to the next run's client | mended |
+| [stop-misses-a-renamed-client](stop-misses-a-renamed-client.md) | `stop` never reaches a client whose folder was renamed | **open** |
 | [stop-misses-moved-folders](stop-misses-moved-folders.md) | Only `resume` finds folders that have moved | mended |
 | [stop-needs-a-route-beside-its-client](stop-needs-a-route-beside-its-client.md) | `stop` needed a route to the nodes, although the guest had a client | mended |
+| [stop-refuses-a-survivors-disk](stop-refuses-a-survivors-disk.md) | `stop` cannot write the disk of a pair's survivor back | **open** |
+| [stopped-snapshot-keeps-its-room](stopped-snapshot-keeps-its-room.md) | A snapshot that `stop` has given up keeps its room | **open** |
 | [stranger-calls-a-forwarded-port](stranger-calls-a-forwarded-port.md) | Any local user could call a forwarded port | **partly open** |
 | [stranger-locks-out](stranger-locks-out.md) | Another user's lock on `--out` hangs a run | mended |
 | [strangers-generation](strangers-generation.md) | Another user's generation was believed | mended |
@@ -508,13 +541,18 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [swapped-parent-mixes-versions](swapped-parent-mixes-versions.md) | A folder below a swapped one passed for the same | mended |
 | [taken-port-blocks-attach](taken-port-blocks-attach.md) | A forwarded port that is taken blocks `attach` | mended |
 | [terminal-cuts-a-piped-line](terminal-cuts-a-piped-line.md) | `exec --tty` cut a long piped line | mended |
+| [terminal-misses-the-end-of-a-pipe](terminal-misses-the-end-of-a-pipe.md) | `exec --tty` never ended behind an unfinished line | mended |
 | [testing-a-changed-file-stops-client](testing-a-changed-file-stops-client.md) | Testing a shared file that changes stops the client | mended |
 | [thaw-smears-a-recovered-disk](thaw-smears-a-recovered-disk.md) | A guest that thawed during a recovery gave a disk that never was | mended |
 | [ticks-queue-behind-slow-slices](ticks-queue-behind-slow-slices.md) | Threads that miss the host's cache all but hang a crowded kernel | **open** |
+| [told-survivor-deserts-its-pair](told-survivor-deserts-its-pair.md) | The last of a pair left, although it held all of the guest | mended |
 | [touched-container-loses-its-files](touched-container-loses-its-files.md) | A `chmod` of its archive makes a container lose its files | mended |
 | [two-losses-freeze-a-tight-guest](two-losses-freeze-a-tight-guest.md) | Two losses freeze a tight guest that was said to survive them | mended |
+| [two-scrubs-stop-together](two-scrubs-stop-together.md) | Two scrubs stopped their nodes at once | **open** |
 | [two-stale-folders-pass-for-proof](two-stale-folders-pass-for-proof.md) | Two stale folders of four passed for proof | mended |
+| [two-stops-at-once](two-stops-at-once.md) | One of two stops at once failed | mended |
 | [typing-stops-a-background-run](typing-stops-a-background-run.md) | Typing stopped a run in the background | mended |
+| [uncounted-exec-swallows-the-list](uncounted-exec-swallows-the-list.md) | `exec` swallowed a list in silence where the guest does not count its input | mended |
 | [unlimited-stack-fails-a-fork](unlimited-stack-fails-a-fork.md) | An unlimited stack keeps an x86-64 program from forking | mended |
 | [unlimited-stack-is-small](unlimited-stack-is-small.md) | An unlimited stack is small for x86-64 programs | mended |
 | [unmounted-proc-ends-emulation](unmounted-proc-ends-emulation.md) | Unmounting a copy of `/proc` ended all emulation | mended |

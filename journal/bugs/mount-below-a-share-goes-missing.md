@@ -13,4 +13,4 @@ The note is one more record in the file of names, so no format changes. The ledg
 
 **What is left.** A mount point that is removed with its mount looks like any folder that the user has removed, and another file system in its place like one that was replaced. Earlier releases noted no mounts, so one that is already missing at the first `resume` after an upgrade is not noticed.
 
-**Tests.** `tests/defects/job/mount-below-a-share-goes-missing` and `mount-below-a-share-comes-back`.
+**Tests.** `tests/defects/job/mount-below-a-share-goes-missing` and `mount-below-a-share-comes-back`. `mount-point-goes-with-its-mount` is an expected failure.

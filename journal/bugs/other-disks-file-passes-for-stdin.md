@@ -6,6 +6,6 @@
 
 **Cause.** From reading: `refuse_repeat` compares inode numbers without devices. Until it [refused every change](overwritten-stdin-passes-for-grown.md), only a longer file could be mistaken so.
 
-**Fix.** None yet.
+**This bug is open.** A device's number can change at a restart, and the same file would then pass for another and be read again. So the refusal stays, as the lesser harm.
 
 **Test.** `tests/defects/results/other-disks-file-passes-for-stdin`.

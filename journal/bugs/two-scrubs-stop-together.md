@@ -6,6 +6,6 @@
 
 **Cause,** as read. [Two commits](scrub-stops-a-node-beside-a-loss.md) show that every member outlived the find, but not that it will stay. Both scrubs see the same commits, and neither asks the log to be excused. It was so before that fix too.
 
-**Fix.** None yet.
+**This bug is open.** No fix was tried. The scrub could ask to be excused, as a node does that is told to stop, since the log excuses one at a time.
 
 **Test.** `tests/defects/cluster/two-scrubs-stop-together`.
