@@ -44,9 +44,18 @@ All scenarios ran on 63588c8e with seed 940117, on four cores each, beside other
 
 So no cost shows. Earlier comparisons, of idba and of abyss, found 5 to 6%, which is less than one build's runs differ by. QEMU was not timed again.
 
-## Placement
+## The last checks
 
-The three reproducers of vCPUs that ran in two places each passed ten times in a row, on 11cd347e.
+These ran on a clean clone of a0e3eb4e, unless the row says otherwise.
+
+| Check | Result |
+|---|---|
+| `.ci/run` | Passed in 40 minutes: 1,370 tests, and 524 scripts. Of the 39 open ones, 32 failed as expected. |
+| `make demo` | Passed. |
+| The 83 reproducers of the bugs at f15e914, as they were written | All passed. |
+| The simulator, from seed 940117000 | 150 seeds each of `all`, `promised`, `pairs` and `in-repair` passed. |
+| The three reproducers of vCPUs that ran in two places, on 11cd347e | Each passed ten times in a row. |
+| idba on *E. coli*, on ten protected nodes | **No answer.** It was stopped after 50 minutes on four cores, on 11cd347e, and after 11 minutes on twenty, by when it had run 435 billion instructions. So its contigs are still not compared with QEMU's. |
 
 ## Leads
 
