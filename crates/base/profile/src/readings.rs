@@ -1,11 +1,12 @@
 //! What a node can say at any moment, without being profiled.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use spanvm_units::NodeId;
+use spanvm_units::{NodeId, VcpuId};
 
-use crate::{Count, Doing, Tally};
+use crate::{Account, Count, Doing, Tally};
 
 /// One node's dials. Totals are since it took up its guest.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,6 +17,8 @@ pub struct Readings {
     pub counts: Tally<Count>,
     /// The time of its vCPUs, in nanoseconds, from a few samples a second.
     pub vcpu_nanos: Tally<Doing>,
+    /// The same for each vCPU that has run on it, with its instructions and its kinds of wait for memory.
+    pub accounts: BTreeMap<VcpuId, Account>,
     /// How many vCPUs each member runs now. Gathering makes this differ from what the view says.
     pub placement: Tally<NodeId>,
     /// The guest's pages that it holds in RAM: frames, parity, copies and undo.

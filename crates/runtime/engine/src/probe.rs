@@ -3,24 +3,28 @@
 //! A probe is a request like any other. A vCPU in its slot is looked at on the spot. One that is running is kicked,
 //! and looked at where it stops. So a slice costs nothing until somebody asks.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use spanvm_policy::Cpu;
-use spanvm_profile::{Code, CodePage, Doing, MissKind, Profile, Sample, Target, Weight};
-use spanvm_sync::Mutex;
+use spanvm_profile::{Account, Awaited, Code, CodePage, Doing, MissKind, Profile, Sample, Target, Weight};
+use spanvm_sync::{Level, Mutex};
 use spanvm_units::{Access, PageNumber, VcpuId};
 
 /// One miss in this many is looked at, while anybody wants to know.
 const MISSES_PER_PROBE: u64 = 16;
 
-/// A profile that is being taken.
-pub struct Recording {
-    /// Whether it wants instructions, pages and misses, or only each vCPU's time.
-    is_detailed: bool,
-    profile: Mutex<Profile>,
+/// Where the answers to probes go.
+pub struct Recording(Mutex<Record>);
+
+enum Record {
+    /// Those that a node always keeps.
+    Accounts(BTreeMap<VcpuId, Account>),
+    /// One that is being taken, with instructions, pages and misses.
+    Profile(Profile),
 }
 
 /// The recordings that want to hear of misses.
@@ -47,6 +51,8 @@ pub(crate) struct Subject {
     pub was_spinning: bool,
     pub missed: Option<(PageNumber, Access)>,
     pub is_waiting: bool,
+    /// What it lacks, if it waits for memory.
+    pub awaited: Awaited,
 }
 
 #[derive(Clone)]
@@ -64,14 +70,25 @@ pub(crate) enum Question {
 }
 
 impl Recording {
-    /// A recording of each vCPU's time, and of nothing else.
-    pub fn of_time() -> Arc<Self> {
-        Arc::new(Self { is_detailed: false, profile: Mutex::default() })
+    /// A recording of each vCPU's account. A node has only one, since it takes the vCPUs' counts of instructions.
+    pub fn of_accounts() -> Arc<Self> {
+        Arc::new(Self(Mutex::new(Level::Leaf, Record::Accounts(BTreeMap::new()))))
     }
 
-    /// What has been recorded since this was last called.
+    /// The accounts so far, if it keeps any.
+    pub fn accounts(&self) -> BTreeMap<VcpuId, Account> {
+        match &*self.0.lock() {
+            Record::Accounts(accounts) => accounts.clone(),
+            Record::Profile(_) => BTreeMap::new(),
+        }
+    }
+
+    /// The profile that has been recorded since this was last called.
     pub fn take(&self) -> Profile {
-        std::mem::take(&mut self.profile.lock())
+        match &mut *self.0.lock() {
+            Record::Accounts(_) => Profile::default(),
+            Record::Profile(profile) => std::mem::take(profile),
+        }
     }
 }
 
@@ -81,7 +98,7 @@ impl Recordings {
     }
 
     pub fn begin(&self) -> Arc<Recording> {
-        let recording = Arc::new(Recording { is_detailed: true, profile: Mutex::default() });
+        let recording = Arc::new(Recording(Mutex::new(Level::Leaf, Record::Profile(Profile::default()))));
         let mut all = self.all.lock();
         all.push(recording.clone());
         self.are_any.store(true, Relaxed);
@@ -107,7 +124,8 @@ impl Recordings {
 }
 
 impl Probe {
-    pub fn look_at(self, Subject { id, cpu, clues, was_spinning, missed, is_waiting }: Subject) {
+    pub fn look_at(self, subject: Subject, unsampled_instructions: &mut u64) {
+        let Subject { id, cpu, clues, was_spinning, missed, is_waiting, awaited } = subject;
         let weight = match (self.question, missed) {
             (Question::Time(Doing::Running | Doing::Core, nanos), _) if was_spinning => {
                 Weight::Time(Doing::Spinning, nanos)
@@ -117,12 +135,26 @@ impl Probe {
             (Question::Miss, Some((_, Access::Write))) => Weight::Misses(MissKind::Write, MISSES_PER_PROBE),
             (Question::Miss, _) => Weight::Misses(MissKind::Read, MISSES_PER_PROBE),
         };
-        let is_placed = self.recording.is_detailed && !matches!(weight, Weight::Time(Doing::Idle, _));
-        let code = is_placed.then_some(Code { pc: cpu.pc, is_user: cpu.is_user, page: clues.code_page });
-        let has_missed = matches!(weight, Weight::Time(Doing::Page, _) | Weight::Misses(..));
-        let missed = missed.filter(|_| is_placed && has_missed);
-        let target = missed.map(|(page, _)| Target { page, address: clues.address });
-        self.recording.profile.lock().add(Sample { vcpu: id, weight, code, target });
+        match (&mut *self.recording.0.lock(), weight) {
+            (Record::Accounts(accounts), Weight::Time(doing, nanos)) => {
+                let account = accounts.entry(id).or_default();
+                account.instructions += std::mem::take(unsampled_instructions);
+                account.nanos.add(doing, nanos);
+                if doing == Doing::Page {
+                    account.memory_nanos.add(awaited, nanos);
+                }
+            }
+            (Record::Accounts(_), Weight::Misses(..)) => {}
+            (Record::Profile(profile), _) => {
+                let is_placed = !matches!(weight, Weight::Time(Doing::Idle, _));
+                let code =
+                    is_placed.then_some(Code { pc: cpu.pc, is_user: cpu.is_user, page: clues.code_page });
+                let has_missed = matches!(weight, Weight::Time(Doing::Page, _) | Weight::Misses(..));
+                let target =
+                    missed.filter(|_| has_missed).map(|(page, _)| Target { page, address: clues.address });
+                profile.add(Sample { vcpu: id, weight, code, target });
+            }
+        }
     }
 }
 

@@ -3,13 +3,14 @@
 //! They are random, so that nothing periodic in the guest keeps in step with them. Each look stands for the time
 //! since the last, so every vCPU's samples add up to the time that has passed.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
 use spanvm_engine::{Engine, Recording};
-use spanvm_profile::{Doing, Profile, Tally};
+use spanvm_profile::{Account, Profile};
+use spanvm_units::VcpuId;
 
 /// The mean time between looks: always, and for a profile.
 const SLOW_PACE: Duration = Duration::from_millis(50);
@@ -20,23 +21,20 @@ const TIME_PER_LOOKING_TIME: u32 = 20;
 /// The account of the vCPUs' time that is always kept.
 pub(crate) struct Timesheet {
     recording: Arc<Recording>,
-    nanos: Mutex<Tally<Doing>>,
 }
 
 impl Timesheet {
     /// Starts a thread that lasts as long as the process.
     pub fn start(engine: Arc<Engine>) -> Self {
-        let recording = Recording::of_time();
-        let sheet = Self { recording: recording.clone(), nanos: Mutex::default() };
+        let recording = Recording::of_accounts();
+        let sheet = Self { recording: recording.clone() };
         let sample = move || sample(&engine, &recording, SLOW_PACE, Duration::MAX);
         thread::Builder::new().name("sampler".into()).spawn(sample).expect("the host can start a thread");
         sheet
     }
 
-    pub fn read(&self) -> Tally<Doing> {
-        let mut nanos = self.nanos.lock();
-        *nanos += &self.recording.take().total().nanos;
-        nanos.clone()
+    pub fn read(&self) -> BTreeMap<VcpuId, Account> {
+        self.recording.accounts()
     }
 }
 

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use serde::Serialize;
 use spanvm_control::{Assignment, Backlog, GuestState, Roster, Usage};
-use spanvm_profile::{Count, Doing, Readings, Tally};
-use spanvm_units::{Epoch, NodeId, PAGE_BYTES, ViewId};
+use spanvm_profile::{Account, Count, Doing, Readings, Tally};
+use spanvm_units::{Epoch, NodeId, PAGE_BYTES, VcpuId, ViewId};
 
 use crate::Room;
 use crate::words::{bytes, duration, plural};
@@ -133,6 +133,8 @@ pub struct Dials {
     pub counts: Tally<Count>,
     /// The time of its vCPUs.
     pub vcpu_nanos: Tally<Doing>,
+    /// What each vCPU has done on it.
+    pub accounts: BTreeMap<VcpuId, Account>,
 }
 
 impl Report {
@@ -271,6 +273,7 @@ impl From<&Usage> for Dials {
             peak_resident_bytes: *peak_resident_bytes,
             counts: readings.counts.clone(),
             vcpu_nanos: readings.vcpu_nanos.clone(),
+            accounts: readings.accounts.clone(),
         }
     }
 }

@@ -73,6 +73,7 @@ impl Chunks<'_> {
             Need::Page(page, access) => pause.missed = Some((page, access)),
             Need::Commit(sequel) => pause.has_spun = self.prepare(sequel),
             Need::Restart(page) => {
+                self.guest.node.count(Count::RestartedChunks, 1);
                 self.end(false);
                 self.guest.node.cpus.tlbs().unguard(self.slot, page);
                 self.follow_with(Sequel::Chunk);
@@ -85,6 +86,7 @@ impl Chunks<'_> {
         let (node, mut batches) = (&self.guest.node, FxHashMap::<_, Vec<_>>::default());
         lines.iter().for_each(|&it| batches.entry(node.view.home_of(it.0.page())).or_default().push(it));
         node.count(Count::LineRequests, lines.len() as u64);
+        node.count(if self.state.awaits_batch() { Count::BatchTrips } else { Count::LineTrips }, 1);
         node.policy.grains.on_fetches(lines);
         let ticket = self.chunker().next_ticket(node.epoch, batches.len());
         self.ask(ticket, batches.into_iter().map(|(home, lines)| (home, Ask::Peek(lines))));
@@ -94,6 +96,7 @@ impl Chunks<'_> {
     fn prepare(&mut self, sequel: Sequel) -> bool {
         let (node, chunker) = (&self.guest.node, self.state.chunker.as_mut().expect("a chunk is open"));
         let proposals = chunker.lines.proposals(|page| node.view.home_of(page));
+        node.count(Count::UsedLines, proposals.values().map(|it| it.lines().len() as u64).sum());
         if sequel == Sequel::Hart && chunker.holds_all_of(&proposals, node.host_time()) {
             self.commit_under_holds(proposals);
             return false;
@@ -111,6 +114,7 @@ impl Chunks<'_> {
         if proposals.is_empty() {
             return self.count_votes(&[], if sequel == Sequel::Chunk { Sequel::Hart } else { sequel });
         }
+        node.count(Count::VoteTrips, 1);
         self.ask(ticket, proposals.into_iter().map(|(home, proposal)| (home, Ask::Prepare(proposal))));
         false
     }
@@ -142,6 +146,8 @@ impl Chunks<'_> {
         if let Some(chunk) = open.as_ref().filter(|_| stale.clone().next().is_some()) {
             runahead.handle_repeat(chunk.instructions());
             node.count(Count::StaleChunks, 1);
+        } else if !commits {
+            node.count(Count::BusyChunks, 1);
         }
         for (line, bytes) in stale.clone() {
             conflicts.on_stale(line, lines.changed_words(line, bytes), lines.used_words(line), now);
@@ -248,6 +254,7 @@ pub(super) fn undo_all(guest: &Dispatcher) {
     for slot in (0..guest.vcpus.len()).filter(|_| guest.node.cx.switches.lines.are_in_chunks()) {
         let effects = guest.vcpus.change(&guest.node, slot, |state| {
             if state.is_in_chunk() {
+                guest.node.count(Count::CutChunks, 1);
                 Chunks { guest, slot, state }.end(false);
             }
             Chunks { guest, slot, state }.release();

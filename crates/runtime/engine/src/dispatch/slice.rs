@@ -198,6 +198,7 @@ impl Slice<'_> {
         let (node, &Stop { exit, full_slice, .. }) = (&self.guest.node, stop);
         let awaits_homes = self.state.is_parked_for_homes();
         node.count(Count::Instructions, retired);
+        self.state.unsampled_instructions += retired;
         self.state
             .history
             .quantum

@@ -8,14 +8,14 @@ use spanvm_chunks::Ticket;
 use spanvm_cpu::Exit;
 use spanvm_planted::{planted, strikes};
 use spanvm_policy::{Cpu, History};
-use spanvm_profile::Doing;
+use spanvm_profile::{Awaited, Doing};
 use spanvm_units::{Access, Epoch, GuestTime, Lane, NodeId, PageNumber, VcpuId};
 use spanvm_vcpu::{Action, Payload, Vcpu, VcpuMessage};
 
 use super::loan::{LoanStep, Loans};
 use super::pins::Pins;
 use crate::backend::{Backend, Serial, Stop, VcpuContext, observe};
-use crate::chunker::{Answer, Chunker};
+use crate::chunker::{Answer, Chunker, Stage};
 use crate::node::LocalNode;
 use crate::probe::{Clues, Probe, Subject};
 use crate::scheduler::{Rank, Task};
@@ -33,6 +33,8 @@ pub(crate) struct VcpuState {
     pub time_slice: Option<PageNumber>,
     /// While one node has the kernel.
     pub loans: Option<Loans>,
+    /// What it has run since its account was last sampled.
+    pub unsampled_instructions: u64,
     /// Only those waits that a checkpoint forgets. The others are part of `vcpu`.
     pub(super) parked: Option<Wait>,
     alarm: Option<GuestTime>,
@@ -121,6 +123,7 @@ impl VcpuState {
             chunker: None,
             time_slice,
             loans: node.loan_peer(id).map(|peer| Loans::new(peer, node.is_borrower())),
+            unsampled_instructions: 0,
             parked: node.is_borrower().then_some(Wait::Hart),
             alarm,
             write_missed_at,
@@ -152,6 +155,15 @@ impl VcpuState {
 
     pub fn awaits_homes(&self) -> bool {
         self.chunker.as_ref().is_some_and(|chunker| chunker.awaits_homes())
+    }
+
+    /// Whether the far lines that its chunk asks for were found by runahead.
+    pub fn awaits_batch(&self) -> bool {
+        matches!(self.chunk_stage(), Some(Stage::Fetching { .. }))
+    }
+
+    fn chunk_stage(&self) -> Option<&Stage> {
+        Some(&self.chunker.as_ref()?.open.as_ref()?.stage)
     }
 
     pub fn is_parked_for_homes(&self) -> bool {
@@ -257,7 +269,7 @@ impl VcpuState {
             Request::Alarm => self.alarm = None,
             // The node that has the hart accounts for it.
             Request::Probe(_) if self.is_away() => {}
-            Request::Probe(probe) => probe.look_at(self.subject()),
+            Request::Probe(probe) => probe.look_at(self.subject(), &mut self.unsampled_instructions),
         }
         match self.parked {
             Some(Wait::Page(page)) if hurries => effects.withdraw = Some(page),
@@ -340,6 +352,19 @@ impl VcpuState {
         self.parked.unwrap_or(if self.vcpu.awaits_reply() { Wait::Reply } else { Wait::Interrupt })
     }
 
+    /// What it lacks, if it waits for memory.
+    fn awaited(&self) -> Awaited {
+        match (self.parked, self.chunk_stage()) {
+            (Some(Wait::Homes), None) => Awaited::BusyHome,
+            (Some(Wait::Homes), Some(Stage::Voting(..))) => Awaited::Vote,
+            (Some(Wait::Homes), _) if self.awaits_batch() => Awaited::Batch,
+            (Some(Wait::Homes), _) => Awaited::Line,
+            _ if !self.cpu().is_user => Awaited::KernelPage,
+            (Some(Wait::Lines), _) => Awaited::OwnedLines,
+            _ => Awaited::UserPage,
+        }
+    }
+
     fn subject(&self) -> Subject {
         Subject {
             id: self.vcpu.id(),
@@ -348,6 +373,7 @@ impl VcpuState {
             was_spinning: self.history.was_spinning(),
             missed: self.missed,
             is_waiting: self.parked.is_some(),
+            awaited: self.awaited(),
         }
     }
 }
