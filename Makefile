@@ -8,6 +8,9 @@ GIGABYTES := cargo test --locked --workspace --test command -- --ignored --test-
 # The reproducers make namespaces and file systems of their own.
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
 
+# The commits of format versions 1, 2 and 3.
+RELEASES := a5f9634 f15e914 560f235c
+
 # The planted bugs that are caught in seconds. `spanvm-verify --planted` tries them all.
 QUICK_PLANTS := repeated-interrupt misdirected-interrupt rewound-clock slow-failover dropped-disk-write
 
@@ -120,9 +123,10 @@ test-services: programs linux
 	@scripts/install-packages tests/defects/services/packages.txt
 	$(AS_ROOT) tests/defects/run services
 
-# Apart from the other tests, because it builds format versions 1 and 2 from the repository's history.
-test-released: programs linux build/released/a5f9634/built build/released/f15e914/built
-	$(AS_ROOT) env RELEASED=build/released/a5f9634 PREVIOUS=build/released/f15e914 tests/defects/run released
+# Apart from the other tests, because it builds format versions 1 to 3 from the repository's history.
+test-released: programs linux $(RELEASES:%=build/released/%/built)
+	for release in $(RELEASES); do tests/formats/resume-job build/released/$$release || exit; done
+	$(AS_ROOT) env RELEASED=build/released/a5f9634 PREVIOUS=build/released/f15e914 THIRD=build/released/560f235c tests/defects/run released
 
 build/released/%/built: | packages
 	mkdir -p $(@D)

@@ -15,11 +15,16 @@ use crate::{LIMIT, assert_progress_is_whole, exits, protected_on, read, refused,
 /// The fixture's guests write so many blocks of their disks.
 const BLOCKS: usize = 4;
 
+/// The last format version that has a fixture.
+const LATEST: u32 = 3;
+
 /// Unpacks a fixture as if it had been made in the sandbox, with one of its runs as `state`, and checks it.
 fn open(version: u32, run: &str, check: impl Fn(&Sandbox)) {
     let sandbox = Sandbox::new();
+    // A file that has a checksum stays as it was stored.
     let script = r#"tar --no-same-owner -xzf "$0"; mv "$1" state; old=$(cat made-in)
-        find . -name '*.json' -exec sed -Ei "s|$old/$1([/\"])|$PWD/state\1|; s|$old|$PWD|" {} +"#;
+        find . -name '*.json' ! -exec grep -q '"checksum"' {} ';' \
+            -exec sed -Ei "s|$old/$1([/\"])|$PWD/state\1|; s|$old|$PWD|" {} +"#;
     let fixture = repository().join(format!("tests/formats/{version}.tar.gz"));
     succeed(&sandbox, Command::new("bash").args(["-ec", script]).arg(fixture).arg(run));
     let _alone = (version > 1).then(|| install_witnesses(&sandbox));
@@ -27,7 +32,11 @@ fn open(version: u32, run: &str, check: impl Fn(&Sandbox)) {
 }
 
 fn open_each(run: &str, check: impl Fn(&Sandbox)) {
-    (1..=2).for_each(|version| open(version, run, &check));
+    open_from(1, run, check);
+}
+
+fn open_from(first: u32, run: &str, check: impl Fn(&Sandbox)) {
+    (first..=LATEST).for_each(|version| open(version, run, &check));
 }
 
 /// Puts the run's witnesses where the client looks, as originals. All tests of the run share them, so this returns a lock.
@@ -43,7 +52,12 @@ fn install_witnesses(sandbox: &Sandbox) -> File {
     lock.lock().unwrap();
 
     home.iter().for_each(|home| _ = fs::remove_dir_all(home.join("spanvm-witness").join(&name)));
-    fs::copy(sandbox.path(&format!("home/spanvm-witness/{name}/steps")), public.join("steps")).unwrap();
+    // From version 3, a run that has counted nothing may have no such file.
+    let steps = sandbox.path(&format!("home/spanvm-witness/{name}/steps"));
+    _ = fs::remove_file(public.join("steps"));
+    if steps.exists() {
+        fs::copy(steps, public.join("steps")).unwrap();
+    }
     let stored = read(sandbox, &format!("home/spanvm-witness/{name}/generation"));
     let about = File::create(public.join("generation")).unwrap().metadata().unwrap();
     let path = public.join("generation").canonicalize().unwrap();
@@ -60,7 +74,10 @@ fn install_witnesses(sandbox: &Sandbox) -> File {
 fn go_on(sandbox: &Sandbox, flags: &str, nodes: usize, words: &str, console: &mut String) {
     let mut client = sandbox.start(sandbox.spanvm("resume").args(flags.split_whitespace()));
     client.wait_for(&format!("{words}{}", console.lines().count() + 5), LIMIT);
-    protected_on(sandbox, nodes);
+    // A pair is never called protected, but its output has waited for the mirror.
+    if nodes > 2 {
+        protected_on(sandbox, nodes);
+    }
     succeed(sandbox, &mut sandbox.spanvm("suspend"));
     let finished = client.finish(LIMIT);
     assert_eq!(finished.code, Some(75), "{finished}");
@@ -160,8 +177,13 @@ fn snapshot_of_a_later_build_is_refused() {
 
 #[test]
 fn guest_with_a_second_parity_goes_on_without_a_folder() {
-    open(2, "doubled", |sandbox| {
+    open_from(2, "doubled", |sandbox| {
         fs::remove_dir_all(sandbox.path("state/node1")).unwrap();
         resume_twice_and_stop(sandbox, "doubled", 5);
     });
+}
+
+#[test]
+fn pair_goes_on_with_its_disk_and_its_output() {
+    open_from(3, "paired", |sandbox| resume_twice_and_stop(sandbox, "paired", 2));
 }
