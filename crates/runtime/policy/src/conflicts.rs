@@ -1,7 +1,7 @@
 //! What a vCPU learns from chunks that fail. Each step is dearer, and surer, than the last.
 //!
 //! 1. A word that another has changed under a chunk is *hot*. Its loads are followed, since it may only be a counter.
-//! 2. A hot word that keeps failing is *claimed*. It is fetched just before its use, which gets a short chunk of its own.
+//! 2. A hot word that fails chunks in a row is *claimed*. It is fetched just before its use, which gets a short chunk of its own.
 //! 3. Chunks that fail in a row get shorter.
 //! 4. In the end the vCPU asks for a whole page, which it is sure to get.
 
@@ -98,6 +98,9 @@ impl Conflicts {
         self.lines.retain(|_, trouble| {
             if now >= trouble.failed_at + CLAIMED_FOR {
                 trouble.claimed = Words::NONE;
+            }
+            if trouble.claimed.is_empty() {
+                trouble.hot_failures = 0;
             }
             now < trouble.failed_at + HOT_FOR
         });

@@ -78,6 +78,8 @@ pub(crate) struct Chunk {
     pub misses_at: (u64, u32),
     /// Pages that should be used whole from now on.
     pub bought: Vec<PageNumber>,
+    /// How often a busy home has put off its vote.
+    pub deferrals: u32,
 }
 
 pub(crate) enum Stage {
@@ -93,6 +95,8 @@ pub(crate) enum Stage {
     },
     /// These homes have been asked to prepare it.
     Voting(Proposals, Sequel),
+    /// One of them was busy. It holds no word, and asks them all again when that one is ready, unless it is hurried.
+    Deferred(Proposals, Sequel),
 }
 
 /// What follows a commit.
@@ -181,6 +185,7 @@ impl Chunker {
             claims: Vec::new(),
             misses_at: (0, 0),
             bought: Vec::new(),
+            deferrals: 0,
         };
         assert!(self.open.replace(chunk).is_none(), "a vCPU has one chunk at a time");
     }
@@ -260,7 +265,18 @@ impl Chunker {
 
     /// Whether the vCPU should wait for the homes. After a busy one it need not.
     pub fn awaits_homes(&self) -> bool {
-        if self.open.is_some() { self.unanswered > 0 } else { self.unready > 0 }
+        match &self.open {
+            Some(Chunk { stage: Stage::Deferred(..), is_hurried, .. }) => {
+                !self.are_homes_ready() && !is_hurried
+            }
+            Some(_) => self.unanswered > 0,
+            None => !self.are_homes_ready(),
+        }
+    }
+
+    /// Whether every home that was busy has since said that it is ready.
+    pub fn are_homes_ready(&self) -> bool {
+        self.unready <= 0
     }
 
     /// What all the homes that were asked have said.

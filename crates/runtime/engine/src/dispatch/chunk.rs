@@ -10,7 +10,7 @@ use spanvm_units::{Access, LineNumber, NodeId, PageNumber};
 
 use super::Dispatcher;
 use super::chunk_run::{self, Need};
-use crate::chunker::{Answer, Ask, Chunker, Proposals, SIZABLE_INSTRUCTIONS, Sequel, Stage};
+use crate::chunker::{Answer, Ask, Chunk, Chunker, Proposals, SIZABLE_INSTRUCTIONS, Sequel, Stage};
 use crate::node::Urgency;
 use crate::vcpus::{Request, VcpuState};
 use crate::wire::{Message, Refused};
@@ -19,6 +19,8 @@ use crate::wire::{Message, Refused};
 const SAMPLED_WRITES: usize = 8;
 /// Others may be waiting for the holds that a vCPU keeps.
 const LONGEST_HOLD: Duration = Duration::from_millis(2);
+/// A sizable chunk that busy homes have put off so often is undone, and so counts as a failure.
+const MOST_DEFERRALS: u32 = 24;
 
 /// A vCPU that has run chunks, and is out of its slot.
 pub(super) struct Chunks<'a> {
@@ -49,10 +51,16 @@ impl Chunks<'_> {
     pub fn step(&mut self) -> Pause {
         let (answers, mut pause) = (self.chunker().take_answers(), Pause::default());
         let Chunker { open, lines, conflicts, .. } = self.chunker();
-        if let Some(Stage::Voting(_, sequel)) = open.as_ref().map(|chunk| &chunk.stage) {
-            let sequel = *sequel;
-            pause.has_spun = self.count_votes(&answers, sequel);
-            return pause;
+        match open.as_ref().map(|chunk| &chunk.stage) {
+            Some(&Stage::Voting(_, sequel)) => {
+                pause.has_spun = self.count_votes(&answers, sequel);
+                return pause;
+            }
+            Some(Stage::Deferred(..)) => {
+                self.vote_again();
+                return pause;
+            }
+            _ => {}
         }
         for answer in &answers {
             let Answer::Peeked(peeked) = answer else { continue };
@@ -102,21 +110,49 @@ impl Chunks<'_> {
             return false;
         }
         self.release();
-        let chunker = self.chunker();
         let written = proposals.values().flat_map(|proposal| proposal.changes()).filter(Change::writes);
         written
             .step_by(SAMPLED_WRITES)
             .skip(1)
             .for_each(|change| node.policy.grains.on_far_write(change.line.page()));
-        let ticket = chunker.next_ticket(node.epoch, proposals.len());
-        let chunk = chunker.open.as_mut().expect("a chunk is open");
-        chunk.stage = Stage::Voting(proposals.clone(), sequel);
-        if proposals.is_empty() {
-            return self.count_votes(&[], if sequel == Sequel::Chunk { Sequel::Hart } else { sequel });
-        }
-        node.count(Count::VoteTrips, 1);
+        let is_empty = proposals.is_empty();
+        self.propose(proposals, sequel);
+        is_empty && self.count_votes(&[], if sequel == Sequel::Chunk { Sequel::Hart } else { sequel })
+    }
+
+    fn propose(&mut self, proposals: Proposals, sequel: Sequel) {
+        let epoch = self.guest.node.epoch;
+        self.guest.node.count(Count::VoteTrips, (!proposals.is_empty()).into());
+        let ticket = self.chunker().next_ticket(epoch, proposals.len());
+        self.chunk().stage = Stage::Voting(proposals.clone(), sequel);
         self.ask(ticket, proposals.into_iter().map(|(home, proposal)| (home, Ask::Prepare(proposal))));
-        false
+    }
+
+    /// Gives up the holds of a chunk that has found a home busy, but not its work. Says no if it should be undone.
+    fn defer(&mut self) -> bool {
+        let (ticket, chunk) = (self.chunker().ticket(), self.chunk());
+        let most = if chunk.instructions() >= SIZABLE_INSTRUCTIONS { MOST_DEFERRALS } else { 1 };
+        let is_worth_it = !chunk.is_hurried && chunk.deferrals < most;
+        let (Stage::Voting(proposals, sequel), true) = (&mut chunk.stage, is_worth_it) else { return false };
+        let homes = Vec::from_iter(proposals.keys().copied());
+        chunk.stage = Stage::Deferred(std::mem::take(proposals), *sequel);
+        chunk.deferrals += 1;
+        self.ask(ticket, homes.into_iter().map(|home| (home, Ask::Release)));
+        true
+    }
+
+    /// A deferred chunk's homes are ready, or it has been hurried.
+    fn vote_again(&mut self) {
+        match std::mem::replace(&mut self.chunk().stage, Stage::Running) {
+            Stage::Deferred(proposals, sequel) if self.chunker().are_homes_ready() => {
+                self.propose(proposals, sequel)
+            }
+            _ => {
+                self.guest.node.count(Count::BusyChunks, 1);
+                self.end(false);
+                self.follow_with(Sequel::Chunk);
+            }
+        }
     }
 
     /// Commits the open chunk with no vote, since the homes still hold every word that it has used.
@@ -142,6 +178,9 @@ impl Chunks<'_> {
         let stale =
             votes.iter().filter_map(|vote| if let Answer::Stale(lines) = vote { Some(lines) } else { None });
         let (stale, now) = (stale.flat_map(|lines| lines.iter()), node.host_time());
+        if !commits && stale.clone().next().is_none() && self.defer() {
+            return false;
+        }
         let Chunker { lines, conflicts, runahead, open, .. } = self.chunker();
         if let Some(chunk) = open.as_ref().filter(|_| stale.clone().next().is_some()) {
             runahead.handle_repeat(chunk.instructions());
@@ -212,6 +251,10 @@ impl Chunks<'_> {
             handle_ask(self.guest, (HolderId(node.id, vcpu), ticket), ask)
                 .expect("a node keeps its own rules");
         }
+    }
+
+    fn chunk(&mut self) -> &mut Chunk {
+        self.chunker().open.as_mut().expect("a chunk is open")
     }
 
     fn chunker(&mut self) -> &mut Chunker {

@@ -94,6 +94,9 @@ impl OpenShard<'_> {
                 frame
             });
             let mut words = Content(Some(frame)).read(line);
+            if !change.holds_for(&words) {
+                return Err(Refused::Misplaced("a change to held words"));
+            }
             change.apply(&mut words);
             store.write_line(line, frame, epoch, &bytemuck::cast(words));
         }

@@ -355,7 +355,7 @@ impl VcpuState {
     /// What it lacks, if it waits for memory.
     fn awaited(&self) -> Awaited {
         match (self.parked, self.chunk_stage()) {
-            (Some(Wait::Homes), None) => Awaited::BusyHome,
+            (Some(Wait::Homes), None | Some(Stage::Deferred(..))) => Awaited::BusyHome,
             (Some(Wait::Homes), Some(Stage::Voting(..))) => Awaited::Vote,
             (Some(Wait::Homes), _) if self.awaits_batch() => Awaited::Batch,
             (Some(Wait::Homes), _) => Awaited::Line,
