@@ -1,4 +1,4 @@
-// races litmus|upsets|calls ROUNDS: threads that race on shared pages in user mode, and check what they see.
+// races litmus|upsets|calls|table ROUNDS: threads that race on shared pages in user mode, and check what they see.
 //
 // It prints a line that begins with WRONG, and exits with 1, if the machine has broken a rule. No verdict depends on timing.
 
@@ -36,6 +36,8 @@ int main(int count, char **arguments) {
         run_upsets(atol(arguments[2]));
     else if (count == 3 && !strcmp(arguments[1], "calls"))
         run_calls(atol(arguments[2]));
+    else if (count == 3 && !strcmp(arguments[1], "table"))
+        run_table(atol(arguments[2]));
     else
-        errx(2, "usage: races litmus|upsets|calls ROUNDS");
+        errx(2, "usage: races litmus|upsets|calls|table ROUNDS");
 }
