@@ -259,13 +259,6 @@ impl Grains {
         self.may_use_chunks() && self.renting.is_busy()
     }
 
-    /// A slice has ended after so many instructions, since it had decompressed so many copies.
-    pub fn on_full_slice(&self, copies: usize, instructions: u64) {
-        if self.may_use_chunks() {
-            self.renting.on_full_slice(copies, instructions);
-        }
-    }
-
     /// Some node calls for chunks.
     pub(crate) fn on_call_for_chunks(&self) {
         if !self.is_gathered && self.may_use_chunks() {

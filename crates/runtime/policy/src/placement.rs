@@ -177,10 +177,6 @@ impl Placer {
         tallies.steering.calls_for_pages() || tallies.last.may_fit_one_node()
     }
 
-    pub(crate) fn calls_for_chunks(&self) -> bool {
-        self.tallies.lock().steering.calls_for_chunks()
-    }
-
     /// Where this node would have the vCPUs after the next cut.
     pub fn advice(&self) -> Arrangement {
         let Tallies { next, lender, grouping, .. } = &*self.tallies.lock();

@@ -188,7 +188,7 @@ impl Policy {
         self.limits_dirtying.store(tally.is_output_pressing && !tally.is_repairing, Relaxed);
         self.has_booted.fetch_or(tally.has_booted, Relaxed);
         self.grains.has_programs.store(tally.has_booted, Relaxed);
-        if tally.is_busy_with_lines || self.placer.calls_for_chunks() {
+        if tally.is_busy_with_lines {
             self.grains.on_call_for_chunks();
         }
     }

@@ -17,9 +17,6 @@ use spanvm_units::{Access, LineNumber, PageNumber};
 const THRASHING_INSTRUCTIONS: u64 = 100_000;
 /// Renting ends compression. So it takes more, if compressed copies have spared as many waits as there were.
 const THRASHING_INSTRUCTIONS_IF_COMPRESSED: u64 = 40_000;
-/// It thrashes too if it decompresses so many copies between two looks, each for fewer instructions than that takes.
-const MOST_CHURN: usize = 8192;
-const CHURNING_INSTRUCTIONS: u64 = 300;
 const MOST_ROUND_WAITS: u32 = 16_384;
 const LONGEST_STRETCH_INSTRUCTIONS: u64 = 4 * THRASHING_INSTRUCTIONS;
 /// If there are more waits than this for each page, a few pages are hot, and are better pinned or delegated to.
@@ -82,7 +79,6 @@ struct Evidence {
     stopped_at: Option<Duration>,
     looked_at: Duration,
     is_busy: bool,
-    churn_since_look: usize,
     joined_until: Duration,
     fetches_since_look: u64,
 }
@@ -205,17 +201,6 @@ impl Renting {
         self.decompressions.0.fetch_add(count as u64, Relaxed);
     }
 
-    /// A slice has ended after so many instructions, since it had decompressed so many copies.
-    pub(crate) fn on_full_slice(&self, copies: usize, instructions: u64) {
-        if instructions < copies as u64 * CHURNING_INSTRUCTIONS {
-            let evidence = &mut *self.evidence.lock();
-            evidence.churn_since_look += copies;
-            if evidence.churn_since_look >= MOST_CHURN && !self.is_on.swap(true, Relaxed) {
-                evidence.fetches_since_look = LEAST_FETCHES;
-            }
-        }
-    }
-
     /// A page has paid enough rent to be fetched whole.
     pub fn on_purchase(&self) {
         self.evidence.lock().sample.purchases += 1;
@@ -259,7 +244,7 @@ impl Renting {
         else {
             return;
         };
-        (evidence.looked_at, evidence.churn_since_look) = (now, 0);
+        evidence.looked_at = now;
         evidence.is_vast &=
             evidence.sample.fetches < 2 * evidence.sample.pages.len() as u64 + LEAST_SAMPLED_FETCHES;
         evidence.is_busy = evidence.fetches_since_look >= BUSY_FETCHES;

@@ -7,7 +7,7 @@
 //! A trial that fails is not repeated for a long while, unless earlier spreading has saved enough time to pay for it. So a program
 //! whose phases differ is followed closely, and one that never gains is seldom disturbed.
 //!
-//! Spread vCPUs use chunks if they were fetching lines, or if they wrote pages all over and now fight for them. They are gathered again as
+//! Spread vCPUs use chunks if they were fetching lines. They are gathered again as
 //! soon as one node has cores enough, and for a trial if one might hold all the pages that they use.
 //!
 //! The sum of instructions can hide a vCPU that stands still while others run loops of their own. So one that fighting has *stalled*
@@ -61,9 +61,6 @@ const SHORT_LULL: u64 = 200 * MILLISECOND;
 /// Chunks empty the gathered node's cache, which costs seconds if the table soon fits again. So lines must first have been
 /// fetched for this long, or for half of the time since the vCPUs were gathered.
 const BUSY_BEFORE_CHUNKS: u64 = 4000 * MILLISECOND;
-/// A guest writes *all over* if its epochs write a page for so many instructions, and so many pages in a window.
-const INSTRUCTIONS_PER_WRITTEN_PAGE: u64 = 20_000;
-const LEAST_WRITTEN_PAGES: u64 = 1024;
 /// The speed to beat is the best lately, so that a passing stall does not flatter a trial. It fades over this long.
 const MEMORY: u64 = 4000 * MILLISECOND;
 
@@ -188,9 +185,6 @@ struct Trial {
     rival_speed: u64,
     /// How many times the usual time it is given.
     patience: u64,
-    /// Whether gathered vCPUs wrote all over, and whether they have been told to use chunks since.
-    wrote_all_over: bool,
-    has_turned_to_chunks: bool,
     /// Whether vCPUs that ran chunks are to start on whole pages.
     tries_pages: bool,
 }
@@ -294,10 +288,6 @@ impl Tally {
         !self.relies_on_lines && self.running > self.one_node() - self.one_node() / 6
     }
 
-    fn writes_all_over(&self) -> bool {
-        self.written_pages >= LEAST_WRITTEN_PAGES.max(self.instructions / INSTRUCTIONS_PER_WRITTEN_PAGE)
-    }
-
     /// Whether more vCPUs have work than one node has cores.
     fn lacks_cores(&self) -> bool {
         self.active - self.active / 5 > self.one_node()
@@ -355,11 +345,6 @@ impl Steering {
     /// Some vCPUs are about to be [grouped](crate::grouping), so the window in which they fought is not to be judged.
     pub fn handle_new_group(&mut self) {
         self.is_window_void = true;
-    }
-
-    /// Whether the vCPUs should use chunks, though no node may be fetching lines yet.
-    pub fn calls_for_chunks(&self) -> bool {
-        self.trial.is_some_and(|trial| trial.has_turned_to_chunks)
     }
 
     /// Whether gathered vCPUs should start on whole pages, though they have been fetching lines.
@@ -422,19 +407,17 @@ impl Steering {
         let has_collapsed = self.winner.is_some_and(|winner| window.speed() < winner.loser_speed / 2);
         let is_in_slow_exchange =
             self.now < self.exchange_lasts_until && (window.is_link_slow || window.is_host_loaded);
-        let writes_all_over = !self.lacks_chunks && window.writes_all_over();
         let may_soon_fit = !self.lacks_chunks
             && window.relies_on_lines
             && self.busy_for < BUSY_BEFORE_CHUNKS.min((self.now - self.switched_at) / 2);
         let has_slowed = has_collapsed || self.winner.is_some_and(|winner| window.speed() < winner.speed / 2);
-        let is_bound_by_memory = self.is_busy_with_lines || writes_all_over;
         let is_overdue =
             self.now >= self.switched_at + LONGEST_STAY / 2 && window.speed() < self.best_gathered_speed / 4;
         let tries_pages =
             self.placement.is_none() && self.is_busy_with_lines && (window.may_fit_one_node() || is_overdue);
         let is_promising = match self.placement {
             Some(_) if is_in_slow_exchange || may_soon_fit => false,
-            Some(_) => (has_stayed || has_slowed && is_bound_by_memory) && window.lacks_cores(),
+            Some(_) => (has_stayed || has_slowed && self.is_busy_with_lines) && window.lacks_cores(),
             None if self.best_gathered_speed > 0 && window.speed() > self.best_gathered_speed => false,
             None => {
                 (has_stayed || has_collapsed)
@@ -447,14 +430,7 @@ impl Steering {
             let changes_grain = self.is_busy_with_lines && self.placement.is_some() || tries_pages;
             let least = if changes_grain { MOST_PATIENCE } else { 1 };
             let patience = (stay / (STAY_PER_TRIAL * SHORTEST_TRIAL)).clamp(least, MOST_PATIENCE);
-            self.trial = Some(Trial {
-                began: self.now,
-                rival_speed: self.best_speed,
-                patience,
-                wrote_all_over: self.placement.is_some() && writes_all_over,
-                has_turned_to_chunks: false,
-                tries_pages,
-            });
+            self.trial = Some(Trial { began: self.now, rival_speed: self.best_speed, patience, tries_pages });
             self.switch(window);
         } else if self.placement.is_some() && (window.is_link_slow || may_follow_room) {
             self.placement = window.offer.map(|offer| offer.node);
@@ -507,8 +483,6 @@ impl Steering {
             };
         if window.speed() > rival_speed || is_gathered && !window.lacks_cores() {
             self.end_trial(took, window.speed(), rival_speed);
-        } else if trial.wrote_all_over && !trial.has_turned_to_chunks && window.is_thrashing() {
-            self.trial = Some(Trial { patience: MOST_PATIENCE, has_turned_to_chunks: true, ..trial });
         } else if is_hopeless || took >= patience * LONGEST_TRIAL {
             self.switch(window);
             self.end_trial(took, rival_speed, window.speed());

@@ -170,16 +170,3 @@ fn chunks_give_way_to_one_node_that_can_hold_their_pages() {
     assert_eq!(windows_gathered(steering, 1000, in_chunks(9000), window(20, 3, 0, 400)), 0);
     assert!(windows_gathered(steering, 1000, in_chunks(1200), window(20, 3, 0, 400)) > 800);
 }
-
-#[test]
-fn only_vcpus_that_wrote_all_over_turn_to_chunks_when_they_fight() {
-    let turns = |written_pages| {
-        let (steering, gathered) =
-            (&mut Steering::default(), Tally { written_pages, ..window(20, 3, 0, 30) });
-        (0..100).any(|_| {
-            windows_gathered(steering, 1, window(20, 1, 18, 10), gathered);
-            steering.calls_for_chunks()
-        })
-    };
-    assert!(turns(5000) && !turns(500));
-}

@@ -10,7 +10,7 @@ use spanvm_board::boot::{self, Boot, NumaNode};
 use spanvm_board::{Config, DiskConfig};
 use spanvm_disk::Export;
 use spanvm_job::{INITRAMFS, JOB_COMMAND_LINE, Place, Request, SETUP_WORD, SHELL_COMMAND_LINE, Staged};
-use spanvm_membership::{View, hub_of, numa_ranges};
+use spanvm_membership::{View, numa_ranges};
 use spanvm_policy::LineUse;
 use spanvm_symbols::Sources;
 use spanvm_units::{MAX_RAM_BYTES, MAX_VCPUS, PAGE_BYTES, PageNumber};
@@ -213,9 +213,8 @@ impl Machine {
         });
         let numa: Vec<_> = ranges.collect();
         // Chunks would get only one home's cores for a table that lies there.
-        let interleaves = LineUse::from_environment() == Ok(LineUse::Chunks)
-            && hub_of(view).is_some()
-            && self.initrd.as_deref() == Some(INITRAMFS);
+        let interleaves =
+            LineUse::from_environment() == Ok(LineUse::Chunks) && self.initrd.as_deref() == Some(INITRAMFS);
         let command_line =
             [if interleaves { "spanvm.memory=interleaved " } else { "" }, &self.command_line].concat();
         boot::prepare(&self.kernel, self.initrd.as_deref(), &command_line, &self.board, &numa)

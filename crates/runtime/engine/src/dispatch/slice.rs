@@ -3,7 +3,6 @@
 use spanvm_coherence::TlbId;
 use spanvm_cpu::{Delegation, Exit, Hart, Lookup, Swept, Want};
 use spanvm_memory::Frame;
-use spanvm_policy::compression::TEMPORARY_FRAMES_PER_SLICE;
 use spanvm_policy::{Advice, Conflicts, Cpu, Effort, Ending, HEADWAY_INSTRUCTIONS, Heuristic, History, Miss};
 use spanvm_profile::Count;
 use spanvm_units::{Access, GuestTime, LineNumber, PageNumber, Words};
@@ -180,10 +179,6 @@ impl Slice<'_> {
         }
         if written_pages > 0 && cpu.is_user && self.state.cpu().is_user {
             node.policy.on_program_writes(&mut self.state.history, node.epoch, written_pages, node.now());
-        }
-        if self.worker.temporary_frames.are_many() {
-            let instructions = self.state.cpu().retired.wrapping_sub(cpu.retired);
-            node.policy.grains.on_full_slice(TEMPORARY_FRAMES_PER_SLICE, instructions);
         }
         guest.memory(|memory| {
             lines.inspect(|_| memory.return_lines(id));
