@@ -75,6 +75,7 @@ counts! {
     TemporaryFrames "temporary_frames" "Compressed copies that were decompressed for one slice",
     Promotions "promotions" "Compressed copies that were decompressed to stay",
     CreditedWrites "credited_writes" "First writes to a copy in an epoch that needed no round trip",
+    OwnPages "own_pages" "Far pages that came whole, since their home had seen only one vCPU use them",
     WriteBacks "write_backs" "Copies that were sent home at a cut, and kept",
     SkippedClears "skipped_clears" "Times that a vCPU was about to clear memory, and found its page blank",
     ShedFrames "shed_frames" "Frames of home pages that were freed because they held only zeros",

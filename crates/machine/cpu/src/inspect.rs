@@ -23,11 +23,6 @@ pub enum Touch {
 }
 
 impl Tlb {
-    /// Whether a hart's next instruction is known to be an atomic one.
-    pub fn is_at_atomic(&self, hart: &Hart) -> bool {
-        matches!(self.next_instruction(hart), Some(Instruction::Atomic(_)))
-    }
-
     /// The frame that the hart's next instruction starts in.
     pub fn code_frame(&self, hart: &Hart) -> Option<Frame> {
         self.frame(self.shown(), hart.pc, Access::Read)

@@ -100,6 +100,8 @@ pub(crate) enum Message<'a> {
     /// For the receiver to run, at the start of a view: the next piece, and whether it is the last.
     Restore(Part, #[serde(with = "serde_bytes")] &'a [u8], bool),
     Hint(Hint),
+    /// Advice from a home: only one of the receiver's vCPUs has lately used these far pages.
+    OwnPages(Vec<PageNumber>),
     /// A batch of a vCPU's requests, releases and write-backs of lines.
     LinesForHome(VcpuId, #[serde(with = "serde_bytes")] &'a [u8]),
     /// A batch of grants and recalls of lines.
@@ -204,7 +206,7 @@ impl Message<'_> {
             Self::Hint(Hint::WorkingSet(_)) => Lane::Bulk,
             Self::Hint(_) => Lane::Urgent,
             Self::LinesForHome(..) | Self::LinesForHolder(..) => Lane::Pages,
-            Self::ForFarHome(..) | Self::FromFarHome(..) => Lane::Pages,
+            Self::ForFarHome(..) | Self::FromFarHome(..) | Self::OwnPages(_) => Lane::Pages,
             Self::CreditWanted | Self::Credit(_) | Self::Scout(..) => Lane::Pages,
             Self::Store(_, message) => message.lane(),
             Self::Marker(lane) => *lane,

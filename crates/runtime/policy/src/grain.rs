@@ -7,6 +7,8 @@
 //!
 //! A window lasts for half as many fetches as the cache has pages. So a table that is larger than the cache, and is used evenly,
 //! never pays enough for any page, while stacks, hot words and whatever is read in order soon do.
+//!
+//! With chunks only reading pays rent. A page that is written is bought when its home [calls it a vCPU's own](crate::Users).
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU16, AtomicU64};
@@ -15,9 +17,9 @@ use std::time::Duration;
 use spanvm_memory::sparse_table;
 use spanvm_units::{Access, GuestTime, LINE_BYTES, LineNumber, PAGE_BYTES, PageNumber};
 
-use crate::Renting;
-use crate::regions::Regions;
+use crate::regions::{Regions, adjust};
 use crate::splitting::Splits;
+use crate::{Renting, Users};
 
 /// The price of a page, in lines.
 const PRICE: u16 = 12;
@@ -33,13 +35,17 @@ const PAGES_PER_FRAME: usize = 10;
 const MOST_WINDOW_FETCHES: usize = 1 << 18;
 const RENTS_PER_WINDOW_FETCH: usize = 8;
 
-/// What the node last knew of a page: nothing, that it lost it, that it lost it to another node while it rented, that it came unasked for, or that it paid.
+/// What the node last knew of a page: nothing, that it lost it, that it lost it to another node while it rented, that it came unasked for, that it paid,
+/// or that its home has called it a vCPU's own.
 const UNKNOWN: u8 = 0;
 const LOST: u8 = 1;
 const CONTESTED: u8 = 2;
 const WHOLE: u8 = 3;
 const BOUGHT: u8 = 4;
-const MOST_STRIKES: u8 = 4;
+const OWN: u8 = 5;
+const MOST_STRIKES: u8 = 6;
+/// A page that rivals have taken back so often is bought only by rent, or by its home's word.
+const STRUCK_OUT: u8 = 3;
 /// A page's rent is in so many low bits, and above them is the window in which it was paid.
 const RENT_BITS: u32 = 4;
 
@@ -102,6 +108,8 @@ pub struct Grains {
     /// With chunks, how often each page has been taken away since it was bought. Each time makes it four times as dear.
     strikes: Box<[AtomicU8]>,
     regions: Regions,
+    /// Who uses the far pages that this node is home to.
+    pub users: Users,
     is_gathered: bool,
     /// Whether any vCPU is known to have run a program.
     pub(crate) has_programs: AtomicBool,
@@ -136,6 +144,7 @@ impl Grains {
             is_gathered: false,
             has_programs: false.into(),
             regions: Regions::new(if usage.are_in_chunks() { ram_pages } else { 0 }),
+            users: if usage.are_in_chunks() { Users::new(count, ram_pages) } else { Users::default() },
             window_fetches: window_fetches as u64,
             fetches: Fetches::default(),
             renting: Renting::new(cache_pages),
@@ -153,25 +162,47 @@ impl Grains {
         self.set(page, UNKNOWN);
     }
 
-    /// A page is requested ahead of need. A request for one of its lines would only recall it.
-    pub fn on_prefetch(&self, page: PageNumber) {
-        self.set(page, BOUGHT);
+    /// A page is needed whole, or is requested ahead of need. Says whether it is now bought.
+    pub fn buy(&self, page: PageNumber) -> bool {
+        let stays_far =
+            self.are_far() && (self.strikes(page) >= STRUCK_OUT || self.regions.is_kept_far(page));
+        if !stays_far && !self.is_own(page) {
+            self.set(page, BOUGHT);
+        }
+        self.state(page) >= BOUGHT
+    }
+
+    /// A page's home has seen one of this node's vCPUs use it, and no other.
+    pub fn on_own(&self, page: PageNumber) {
+        self.regions.handle_own(page);
+        self.set(page, OWN);
+    }
+
+    /// Whether that still stands.
+    pub fn is_own(&self, page: PageNumber) -> bool {
+        self.state(page) == OWN
+    }
+
+    /// For a minute, chunks use a page's region by the line, but for what is a vCPU's own.
+    pub fn keep_far(&self, page: PageNumber) {
+        self.regions.keep_far(page);
     }
 
     /// A page has come whole, whatever the advice was.
     pub fn on_grant(&self, page: PageNumber) {
         let stays_far = self.are_far() && self.state(page) == CONTESTED;
-        if self.state(page) != BOUGHT && !stays_far {
+        if self.state(page) < BOUGHT && !stays_far {
             self.set(page, WHOLE);
         }
     }
 
     /// Another node has taken a page. If that happens while this one rents, it is likely to be taken again, and so costs twice.
     pub fn on_rivals_recall(&self, page: PageNumber) {
-        if let Some(strikes) =
-            entry(&self.strikes, page).filter(|_| self.are_far() && self.state(page) == BOUGHT)
-        {
-            strikes.store(MOST_STRIKES.min(strikes.load(Relaxed) + 1), Relaxed);
+        if self.are_far() && !self.is_rented(page) {
+            self.regions.handle_rivals_recall(page);
+        }
+        if self.are_far() && self.state(page) >= BOUGHT {
+            entry(&self.strikes, page).inspect(|it| adjust(it, |strikes| MOST_STRIKES.min(strikes + 1)));
         }
         self.set(page, if self.renting.is_on() { CONTESTED } else { LOST });
     }
@@ -187,7 +218,7 @@ impl Grains {
     /// A page of this node's own is about to be written in place, which takes a page of undo in every epoch. That is
     /// dearer than lines, if the node rents. Says whether the page is rented instead.
     pub fn on_first_write(&self, page: PageNumber) -> bool {
-        let is_rented = self.renting.is_on() && self.state(page) != BOUGHT;
+        let is_rented = self.renting.is_on() && self.state(page) < BOUGHT && !self.is_private(page);
         if is_rented && self.state(page) == WHOLE {
             self.set(page, UNKNOWN);
         }
@@ -198,8 +229,8 @@ impl Grains {
     pub fn on_miss(&self, line: LineNumber) {
         let rent = match self.usage {
             usage if usage.is_eager() => 1,
-            _ if self.continues_sweep(line) => PRICE,
             _ if self.regions.is_scattered(line.page()) => return,
+            _ if self.continues_sweep(line) => PRICE,
             _ => BLOCKING_RENT,
         };
         self.pay(line.page(), rent);
@@ -311,9 +342,7 @@ impl Grains {
         let window = ((fetches / self.window_fetches) as u16) << RENT_BITS;
         let paid = rent + if (old ^ window) >> RENT_BITS == 0 { old - window } else { 0 };
         entry.store(if paid >= PRICE { 0 } else { window + paid }, Relaxed);
-        let strikes = self::entry(&self.strikes, page)
-            .filter(|_| self.are_far())
-            .map_or(0, |strikes| strikes.load(Relaxed));
+        let strikes = if self.are_far() { self.strikes(page) } else { 0 };
         if paid >= PRICE
             && (fetches.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32).is_multiple_of(1 << (2 * strikes))
         {
@@ -322,7 +351,7 @@ impl Grains {
         if paid >= PRICE && rent < PRICE {
             self.renting.on_purchase();
         }
-        self.state(page) == BOUGHT
+        !self.is_rented(page)
     }
 
     /// Whether a line is at an edge of its page, and the next page on either side has come whole.
@@ -333,11 +362,20 @@ impl Grains {
     }
 
     fn is_whole(&self, page: PageNumber) -> bool {
-        self.state(page) == BOUGHT || self.state(page) == WHOLE && !self.regions.is_scattered(page)
+        self.state(page) >= BOUGHT
+            || self.state(page) == WHOLE && !self.regions.is_scattered(page)
+            || self.is_private(page)
+    }
+
+    /// Whether a page is in a private region, and has neither been lost nor fought for.
+    fn is_private(&self, page: PageNumber) -> bool {
+        matches!(self.state(page), UNKNOWN | WHOLE) && self.regions.is_private(page)
     }
 
     fn is_rented(&self, page: PageNumber) -> bool {
         match self.state(page) {
+            OWN => false,
+            _ if self.regions.is_kept_far(page) && self.are_far() => true,
             BOUGHT => false,
             _ => self.usage.is_eager() || self.renting.is_on() && !self.is_whole(page),
         }
@@ -346,6 +384,10 @@ impl Grains {
     /// Or else gathered vCPUs, whose pages nobody recalls, would soon have bought them all.
     fn is_always_rented(&self, page: PageNumber) -> bool {
         self.usage.is_eager() && !page.0.is_multiple_of(4)
+    }
+
+    fn strikes(&self, page: PageNumber) -> u8 {
+        entry(&self.strikes, page).map_or(0, |strikes| strikes.load(Relaxed))
     }
 
     fn state(&self, page: PageNumber) -> u8 {
@@ -374,7 +416,8 @@ impl Upgrades {
     }
 }
 
-fn entry<T>(table: &[T], page: PageNumber) -> Option<&T> {
+/// A page's entry in a table that may have fewer.
+pub(crate) fn entry<T>(table: &[T], page: PageNumber) -> Option<&T> {
     table.get(page.index()).or_else(|| table.get(page.index().checked_rem(table.len())?))
 }
 

@@ -12,7 +12,6 @@ use crate::backoff::Backoff;
 use crate::boost::Boost;
 use crate::delegation::Scores;
 use crate::dirty_limit::Dirtying;
-use crate::dwelling::Dwelling;
 use crate::line_streams::LineStreams;
 use crate::recent_pages::{RecentPages, RecentRequests};
 use crate::runahead::Accounts;
@@ -75,7 +74,6 @@ pub struct History {
     recent_loads: RecentLoads,
     streams: Streams,
     line_streams: LineStreams,
-    dwelling: Dwelling,
     write_streak: WriteStreak,
     boost: Boost,
     backoff: Backoff,
@@ -399,22 +397,6 @@ impl Policy {
         if delegates { Advice::Delegate(access) } else { Advice::FetchPage(access) }
     }
 
-    /// A chunk must wait for a line. Writing pays no rent, since many write what others use. An atomic access is surely such.
-    pub fn on_chunk_miss(
-        &self,
-        history: &mut History,
-        line: LineNumber,
-        access: Access,
-        is_atomic: bool,
-        now: GuestTime,
-    ) {
-        if !is_atomic && history.dwelling.handle_miss(line, now) {
-            self.grains.on_prefetch(line.page());
-        } else if access == Access::Read {
-            self.grains.on_miss(line);
-        }
-    }
-
     /// A program has missed a line. Says whether it may sweep: whether few others miss lines too. Many would keep recalling
     /// the items that each other's sweeps hold.
     pub fn on_line_miss(&self, history: &mut History) -> bool {
@@ -547,7 +529,7 @@ impl Policy {
     /// A page is requested ahead of need.
     pub fn on_prefetch(&self, (page, access): Guess, epoch: Epoch) {
         self.requested.add(page, access, epoch);
-        self.grains.on_prefetch(page);
+        self.grains.buy(page);
     }
 
     /// Whether runahead should report a page that it finds missing.

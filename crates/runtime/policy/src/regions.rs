@@ -1,48 +1,75 @@
-//! The regions of memory that chunks use, and those that they write all over.
+//! What a node has learned of each *region*, which is as large as a superpage. It stands for the pages of which it knows nothing.
 //!
-//! A page of such a *scattered* region is most likely part of a shared table. So it is not used whole just because the node
-//! happens to have it, as it does after the kernel has cleared it.
+//! - Chunks write all over a *scattered* region, so it is most likely part of a shared table. A page of it is not used whole
+//!   just because the node happens to have it, as it does after the kernel has cleared it.
+//! - Homes have called several pages of a *private* region this node's own. It is most likely a thread's heap, and the rest come whole.
+//! - An array of pointers is kept far, since runahead finds more in it if it must guess it.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
+use bytemuck::Zeroable;
 use spanvm_memory::sparse_table;
 use spanvm_units::PageNumber;
 
-/// Those of a superpage.
-const REGION_PAGES: usize = 512;
+pub(crate) const REGION_PAGES: usize = 512;
 /// A region is scattered while so many of its lines count as written. The counts are halved every second.
 const LEAST_WRITES: u8 = 4;
+/// Its *privacy* rises with each page that is called the node's own. It falls by one with each sampled fetch, and by more
+/// when a rival takes a page.
+const PRIVACY_PER_OWN_PAGE: u8 = 16;
+const PRIVACY_PER_RECALL: u8 = 4;
+const PRIVATE: u8 = 48;
+const MOST_PRIVACY: u8 = 64;
+/// It is kept far for so many seconds after it was last asked for.
+const KEPT_FAR_SECONDS: u8 = 60;
 
 #[derive(Default)]
 pub(crate) struct Regions {
-    writes: Box<[AtomicU8]>,
-    /// Whether a line of each has been fetched in this second, and of how many in the last.
-    are_used: Box<[AtomicBool]>,
+    regions: Box<[Region]>,
+    /// From how many a line was fetched in the last second.
     used: AtomicUsize,
-    halved_at_s: AtomicU64,
+    aged_at_s: AtomicU64,
+}
+
+#[derive(Zeroable)]
+struct Region {
+    writes: AtomicU8,
+    privacy: AtomicU8,
+    far_seconds: AtomicU8,
+    /// Whether a line has been fetched in this second.
+    is_used: AtomicBool,
 }
 
 impl Regions {
     pub fn new(pages: usize) -> Self {
-        let count = pages.div_ceil(REGION_PAGES);
-        Self {
-            writes: sparse_table(count),
-            are_used: sparse_table(count),
-            used: 0.into(),
-            halved_at_s: 0.into(),
-        }
+        Self { regions: sparse_table(pages.div_ceil(REGION_PAGES)), ..Self::default() }
     }
 
     pub fn handle_write(&self, page: PageNumber) {
-        self.of(page)
-            .inspect(|writes| _ = writes.fetch_update(Relaxed, Relaxed, |count| count.checked_add(1)));
+        self.of(page).inspect(|region| adjust(&region.writes, |writes| writes.saturating_add(1)));
     }
 
     pub fn handle_fetch(&self, page: PageNumber) {
-        let is_used = self.are_used.get(page.index() / REGION_PAGES);
-        is_used.filter(|is_used| !is_used.load(Relaxed)).inspect(|is_used| is_used.store(true, Relaxed));
+        let Some(region) = self.of(page) else { return };
+        adjust(&region.privacy, |privacy| privacy.saturating_sub(1));
+        if !region.is_used.load(Relaxed) {
+            region.is_used.store(true, Relaxed);
+        }
+    }
+
+    pub fn handle_own(&self, page: PageNumber) {
+        self.of(page)
+            .inspect(|it| adjust(&it.privacy, |privacy| MOST_PRIVACY.min(privacy + PRIVACY_PER_OWN_PAGE)));
+    }
+
+    pub fn handle_rivals_recall(&self, page: PageNumber) {
+        self.of(page).inspect(|it| adjust(&it.privacy, |privacy| privacy.saturating_sub(PRIVACY_PER_RECALL)));
+    }
+
+    pub fn keep_far(&self, page: PageNumber) {
+        self.of(page).inspect(|region| adjust(&region.far_seconds, |_| KEPT_FAR_SECONDS));
     }
 
     pub fn used_pages(&self) -> usize {
@@ -51,20 +78,48 @@ impl Regions {
 
     #[inline]
     pub fn is_scattered(&self, page: PageNumber) -> bool {
-        self.of(page).is_some_and(|writes| writes.load(Relaxed) >= LEAST_WRITES)
+        self.of(page).is_some_and(|region| region.writes.load(Relaxed) >= LEAST_WRITES)
+    }
+
+    #[inline]
+    pub fn is_private(&self, page: PageNumber) -> bool {
+        self.of(page).is_some_and(|region| region.privacy.load(Relaxed) >= PRIVATE)
+    }
+
+    #[inline]
+    pub fn is_kept_far(&self, page: PageNumber) -> bool {
+        self.of(page).is_some_and(|region| region.far_seconds.load(Relaxed) > 0)
     }
 
     pub fn handle_time(&self, now: Duration) {
-        if self.halved_at_s.fetch_max(now.as_secs(), Relaxed) < now.as_secs() {
-            let used = self.writes.iter().filter(|writes| writes.load(Relaxed) > 0);
-            used.for_each(|writes| writes.store(writes.load(Relaxed) / 2, Relaxed));
-            let used = self.are_used.iter().filter(|it| it.load(Relaxed) && it.swap(false, Relaxed));
-            self.used.store(used.count(), Relaxed);
+        if self.aged_at_s.load(Relaxed) < now.as_secs()
+            && self.aged_at_s.fetch_max(now.as_secs(), Relaxed) < now.as_secs()
+        {
+            self.used.store(self.regions.iter().filter(|region| region.age()).count(), Relaxed);
         }
     }
 
     #[inline]
-    fn of(&self, page: PageNumber) -> Option<&AtomicU8> {
-        self.writes.get(page.index() / REGION_PAGES)
+    fn of(&self, page: PageNumber) -> Option<&Region> {
+        self.regions.get(page.index() / REGION_PAGES)
+    }
+}
+
+impl Region {
+    /// A second has passed. Says whether the region was used in it.
+    fn age(&self) -> bool {
+        adjust(&self.writes, |writes| writes / 2);
+        adjust(&self.far_seconds, |seconds| seconds.saturating_sub(1));
+        self.is_used.load(Relaxed) && self.is_used.swap(false, Relaxed)
+    }
+}
+
+/// Changes a count that all cores read. One that stays as it was is not written, and so stays in their caches.
+#[inline]
+pub(crate) fn adjust(count: &AtomicU8, change: impl FnOnce(u8) -> u8) {
+    let old = count.load(Relaxed);
+    let new = change(old);
+    if new != old {
+        count.store(new, Relaxed);
     }
 }

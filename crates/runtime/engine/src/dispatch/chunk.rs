@@ -263,6 +263,11 @@ impl Chunks<'_> {
 }
 
 pub(super) fn handle_ask(guest: &Dispatcher, request: ChunkRequest, ask: Ask) -> Result<(), Refused> {
+    match &ask {
+        Ask::Peek(lines) => super::nearness::note_use(guest, request, lines.iter().map(|&(line, _)| line)),
+        Ask::Prepare(proposal) => super::nearness::note_use(guest, request, proposal.lines()),
+        _ => {}
+    }
     let answer = guest.memory(|memory| memory.handle_ask(request, ask))?;
     answer.into_iter().for_each(|answer| send_answer(guest, request, answer));
     Ok(())

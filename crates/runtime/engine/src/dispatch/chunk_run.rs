@@ -101,7 +101,7 @@ pub(super) fn run(&mut Chunks { guest, slot, ref mut state }: &mut Chunks, instr
             );
             // Runahead must guess what counts as rented, even if the chunk has the whole page.
             for page in guest.node.cpus.tlbs().take_guarded(slot, lines) {
-                guest.node.policy.grains.on_prefetch(page);
+                guest.node.policy.grains.buy(page);
             }
         }
         run.chunk.bought.append(&mut run.bus.bought);
@@ -275,15 +275,9 @@ impl Run<'_> {
     /// The chunk has missed a line. Says whether to fetch only that.
     fn is_far(&mut self, line: LineNumber, access: Access) -> bool {
         let node = &self.bus.guest.node;
-        node.policy.on_chunk_miss(
-            self.bus.history,
-            line,
-            access,
-            self.tlb.is_at_atomic(&self.chunk.hart),
-            node.now(),
-        );
-        if access == Access::Write {
-            node.rents_to_write(line.page());
+        match access {
+            Access::Read => node.policy.grains.on_miss(line),
+            Access::Write => _ = node.rents_to_write(line.page()),
         }
         is_rented(self.bus.guest, line.page())
     }

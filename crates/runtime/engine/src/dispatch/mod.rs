@@ -19,6 +19,7 @@ mod effects;
 mod inbox;
 mod lending;
 mod lifecycle;
+mod nearness;
 mod planted;
 mod prefetch;
 mod scouts;
@@ -149,6 +150,7 @@ impl Dispatcher {
             Message::Committed(_) => Err(Refused::Misplaced("a commit")),
             Message::Arrival(vcpu, saved) => self.handle_arrival(vcpu, postcard::from_bytes(saved)?),
             Message::Checkpoint(part, offset, piece) => self.checkpoints.keep_piece(part, offset, piece),
+            Message::OwnPages(pages) => nearness::handle_own_pages(self, &pages),
             Message::Hint(hint) => prefetch::handle_hint(self, from, hint),
             // A move ends every trip.
             Message::Scout(..) if crossing == Crossing::Move => Ok(()),
