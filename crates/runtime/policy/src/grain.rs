@@ -18,6 +18,7 @@ use spanvm_memory::sparse_table;
 use spanvm_units::{Access, GuestTime, LINE_BYTES, LineNumber, PAGE_BYTES, PageNumber};
 
 use crate::regions::{Regions, adjust};
+use crate::scatter::{Finding, Scatter};
 use crate::splitting::Splits;
 use crate::{Renting, Users};
 
@@ -108,6 +109,7 @@ pub struct Grains {
     /// With chunks, how often each page has been taken away since it was bought. Each time makes it four times as dear.
     strikes: Box<[AtomicU8]>,
     regions: Regions,
+    scatter: Scatter,
     /// Who uses the far pages that this node is home to.
     pub users: Users,
     is_gathered: bool,
@@ -144,6 +146,7 @@ impl Grains {
             is_gathered: false,
             has_programs: false.into(),
             regions: Regions::new(if usage.are_in_chunks() { ram_pages } else { 0 }),
+            scatter: Scatter::new(cache_pages),
             users: if usage.are_in_chunks() { Users::new(count, ram_pages) } else { Users::default() },
             window_fetches: window_fetches as u64,
             fetches: Fetches::default(),
@@ -234,6 +237,19 @@ impl Grains {
             _ => BLOCKING_RENT,
         };
         self.pay(line.page(), rent);
+    }
+
+    /// A program must wait for a whole page, so many instructions after its vCPU last did. Another node may have taken it.
+    pub fn on_page_miss(&self, page: PageNumber, instructions: u64, was_taken: bool) {
+        if !self.may_use_chunks() || self.renting.is_on() {
+            return;
+        }
+        match self.scatter.handle_miss(page, instructions, was_taken) {
+            Some(Finding::Vast(pages)) => self.regions.expect_use_of(pages),
+            Some(Finding::Shared) if !self.is_gathered => {}
+            _ => return,
+        }
+        self.renting.begin_busily();
     }
 
     /// A page is in the way of a stream of reads. Says whether it should come whole.

@@ -28,6 +28,7 @@ mod regions;
 mod renting;
 mod retention;
 mod runahead;
+mod scatter;
 mod seniority;
 mod slices;
 mod splitting;

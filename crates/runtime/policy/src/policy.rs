@@ -349,6 +349,9 @@ impl Policy {
         let Miss { page, cpu, .. } = miss;
         let (retired, repeats) = history.misses_at;
         history.misses_at = (cpu.retired, if retired == cpu.retired { repeats.saturating_add(1) } else { 1 });
+        if cpu.is_user && miss.line.is_some() {
+            self.grains.on_page_miss(page, cpu.retired.wrapping_sub(retired), self.is_contested(page));
+        }
         if !self.grains.renting.is_on() && self.grains.was_lost(page) {
             let last = std::mem::replace(&mut history.refetched_at, cpu.retired);
             self.grains.renting.on_refetch(page, cpu.retired.wrapping_sub(last));
@@ -409,7 +412,7 @@ impl Policy {
 
     /// Whether a program that misses a page should use it in a chunk.
     pub fn is_far(&self, page: PageNumber) -> bool {
-        self.grains.of(page) == Grain::Line && !self.working_set.is_link_slow()
+        self.grains.of(page) == Grain::Line
     }
 
     /// Whether [seniority](crate::seniority) counts, on a node that runs so many vCPUs.

@@ -72,6 +72,11 @@ impl Regions {
         self.of(page).inspect(|region| adjust(&region.far_seconds, |_| KEPT_FAR_SECONDS));
     }
 
+    /// About so many pages are in use, though few lines have been fetched yet.
+    pub fn expect_use_of(&self, pages: usize) {
+        self.used.store(pages / REGION_PAGES, Relaxed);
+    }
+
     pub fn used_pages(&self) -> usize {
         self.used.load(Relaxed) * REGION_PAGES
     }

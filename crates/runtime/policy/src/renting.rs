@@ -155,6 +155,13 @@ impl Renting {
         self.is_on.store(true, Relaxed);
     }
 
+    /// Starts to rent, and counts as busy until the look after next.
+    pub(crate) fn begin_busily(&self) {
+        let evidence = &mut *self.evidence.lock();
+        (evidence.is_busy, evidence.fetches_since_look) = (true, BUSY_FETCHES);
+        self.is_on.store(true, Relaxed);
+    }
+
     /// The vCPUs have been spread, at this time. They bring the choice of the node that had them.
     pub fn on_spreading(&self, was_on: bool, now: Duration) {
         self.evidence.lock().was_on_when_gathered = self.is_on();
