@@ -167,8 +167,7 @@ impl Grains {
 
     /// A page is needed whole, or is requested ahead of need. Says whether it is now bought.
     pub fn buy(&self, page: PageNumber) -> bool {
-        let stays_far =
-            self.are_far() && (self.strikes(page) >= STRUCK_OUT || self.regions.is_kept_far(page));
+        let stays_far = self.are_far() && self.strikes(page) >= STRUCK_OUT;
         if !stays_far && !self.is_own(page) {
             self.set(page, BOUGHT);
         }
@@ -184,11 +183,6 @@ impl Grains {
     /// Whether that still stands.
     pub fn is_own(&self, page: PageNumber) -> bool {
         self.state(page) == OWN
-    }
-
-    /// For a minute, chunks use a page's region by the line, but for what is a vCPU's own.
-    pub fn keep_far(&self, page: PageNumber) {
-        self.regions.keep_far(page);
     }
 
     /// A page has come whole, whatever the advice was.
@@ -390,9 +384,7 @@ impl Grains {
 
     fn is_rented(&self, page: PageNumber) -> bool {
         match self.state(page) {
-            OWN => false,
-            _ if self.regions.is_kept_far(page) && self.are_far() => true,
-            BOUGHT => false,
+            BOUGHT | OWN => false,
             _ => self.usage.is_eager() || self.renting.is_on() && !self.is_whole(page),
         }
     }

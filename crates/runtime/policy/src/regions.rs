@@ -3,7 +3,6 @@
 //! - Chunks write all over a *scattered* region, so it is most likely part of a shared table. A page of it is not used whole
 //!   just because the node happens to have it, as it does after the kernel has cleared it.
 //! - Homes have called several pages of a *private* region this node's own. It is most likely a thread's heap, and the rest come whole.
-//! - An array of pointers is kept far, since runahead finds more in it if it must guess it.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize};
@@ -22,8 +21,6 @@ const PRIVACY_PER_OWN_PAGE: u8 = 16;
 const PRIVACY_PER_RECALL: u8 = 4;
 const PRIVATE: u8 = 48;
 const MOST_PRIVACY: u8 = 64;
-/// It is kept far for so many seconds after it was last asked for.
-const KEPT_FAR_SECONDS: u8 = 60;
 
 #[derive(Default)]
 pub(crate) struct Regions {
@@ -37,7 +34,6 @@ pub(crate) struct Regions {
 struct Region {
     writes: AtomicU8,
     privacy: AtomicU8,
-    far_seconds: AtomicU8,
     /// Whether a line has been fetched in this second.
     is_used: AtomicBool,
 }
@@ -68,10 +64,6 @@ impl Regions {
         self.of(page).inspect(|it| adjust(&it.privacy, |privacy| privacy.saturating_sub(PRIVACY_PER_RECALL)));
     }
 
-    pub fn keep_far(&self, page: PageNumber) {
-        self.of(page).inspect(|region| adjust(&region.far_seconds, |_| KEPT_FAR_SECONDS));
-    }
-
     /// About so many pages are in use, though few lines have been fetched yet.
     pub fn expect_use_of(&self, pages: usize) {
         self.used.store(pages / REGION_PAGES, Relaxed);
@@ -89,11 +81,6 @@ impl Regions {
     #[inline]
     pub fn is_private(&self, page: PageNumber) -> bool {
         self.of(page).is_some_and(|region| region.privacy.load(Relaxed) >= PRIVATE)
-    }
-
-    #[inline]
-    pub fn is_kept_far(&self, page: PageNumber) -> bool {
-        self.of(page).is_some_and(|region| region.far_seconds.load(Relaxed) > 0)
     }
 
     pub fn handle_time(&self, now: Duration) {
@@ -114,7 +101,6 @@ impl Region {
     /// A second has passed. Says whether the region was used in it.
     fn age(&self) -> bool {
         adjust(&self.writes, |writes| writes / 2);
-        adjust(&self.far_seconds, |seconds| seconds.saturating_sub(1));
         self.is_used.load(Relaxed) && self.is_used.swap(false, Relaxed)
     }
 }
