@@ -8,7 +8,10 @@ use spanvm_sync::Mutex;
 use spanvm_units::{GuestTime, NodeId, View};
 
 use crate::lending::KernelStalls;
-use crate::{Activity, Arrangement, Grouping, Offer, Placement, Steering, Switches, Tally, WINDOW_TICKS};
+use crate::{
+    Activity, Arrangement, Course, FarSteering, Grouping, Offer, Placement, Steering, Switches, Tally,
+    WINDOW_TICKS,
+};
 
 /// With more, even a trial of gathering takes seconds to give each vCPU a few slices.
 const MOST_GATHERED_PER_CORE: usize = 128;
@@ -33,6 +36,7 @@ pub struct Placer {
     offer: Option<Offer>,
     vcpus: u64,
     devices: Option<NodeId>,
+    has_hub: bool,
     switches: Switches,
     tallies: Mutex<Tallies>,
 }
@@ -50,6 +54,7 @@ struct Tallies {
     /// All nodes', of the last epoch for which all have come.
     last: Tally,
     steering: Steering,
+    far: FarSteering,
     grouping: Grouping,
     /// Where the vCPUs are to be after the next cut.
     next: Placement,
@@ -83,11 +88,12 @@ impl Placer {
             stalls: stalls.for_next_view(),
             ..Tallies::default()
         };
-        *self = Self { since: now, offer, vcpus: 0, devices: None, switches, tallies: Mutex::leaf(tallies) };
+        *self = Self { since: now, offer, switches, tallies: Mutex::leaf(tallies), ..Self::default() };
     }
 
     /// Learns the members of the view that has just been entered, and where it has the vCPUs.
-    pub fn learn_hosts(&mut self, view: &View) {
+    pub fn learn_hosts(&mut self, view: &View, has_hub: bool) {
+        self.has_hub = has_hub;
         (self.vcpus, self.devices) =
             (view.shape.vcpus.into(), Some(view.devices).filter(|_| view.members.len() > 1));
         let members = view.members.iter().map(|member| member.id).collect();
@@ -101,7 +107,12 @@ impl Placer {
         lately.merge(sheet);
     }
 
-    /// The same, for its whole epoch.
+    /// A chunk has been undone because of what another vCPU did.
+    pub fn on_lost_chunk(&self) {
+        self.tallies.lock().running.lost_chunks += 1;
+    }
+
+    /// A vCPU hands in what it did in its whole epoch.
     pub(crate) fn on_activity(&self, activity: Activity) {
         self.tallies.lock().activities.push(activity);
     }
@@ -122,6 +133,7 @@ impl Placer {
             elapsed: now.0.saturating_sub(std::mem::replace(&mut self.since, now).0),
             written_pages: pages.written as u64,
             offer,
+            has_hub: self.has_hub,
             has_kernel_stalled: self.tallies.get_mut().stalls.are_remembered(now),
             devices_offer: offer.filter(|_| has_devices),
             ..std::mem::take(&mut self.tallies.get_mut().running)
@@ -150,14 +162,26 @@ impl Placer {
         if ended_with_move {
             return tally;
         }
-        let Tallies { steering, grouping, next, lender, .. } = tallies;
+        let Tallies { steering, far, grouping, next, lender, .. } = tallies;
+        let course = far.handle_tally(tally);
         if self.switches.shuffles {
             grouping.shuffle(tally.elapsed);
-        } else if grouping.handle_epoch(tally.elapsed, &activities, tally.offer, next.is_some()) {
+        } else if grouping.handle_epoch(
+            tally.elapsed,
+            &activities,
+            tally.offer,
+            next.is_some() || course.is_some(),
+        ) {
             steering.handle_new_group();
         }
-        steering.lacks_chunks = !self.switches.lines.are_in_chunks();
-        *next = steering.handle_tally(tally);
+        *next = match course {
+            Some(Course::Spread) => None,
+            Some(Course::Gather) => next.or(tally.best_offer().map(|offer| offer.node)),
+            None => steering.handle_tally(tally),
+        };
+        if course.is_some() {
+            steering.resume_from(*next);
+        }
         let lends = self.switches.lending.applies(&tally, next.is_some());
         *lender = next.or(*lender).or(self.devices).filter(|_| lends);
         tally
@@ -172,14 +196,14 @@ impl Placer {
         self.tallies.lock().last
     }
 
+    /// Whether the vCPUs are gathered because their threads fight.
     pub(crate) fn calls_for_pages(&self) -> bool {
-        let tallies = self.tallies.lock();
-        tallies.steering.calls_for_pages() || tallies.last.may_fit_one_node()
+        self.tallies.lock().far.course() == Some(Course::Gather)
     }
 
     /// Where this node would have the vCPUs after the next cut.
     pub fn advice(&self) -> Arrangement {
-        let Tallies { next, lender, grouping, .. } = &*self.tallies.lock();
+        let Tallies { next, lender, grouping, far, .. } = &*self.tallies.lock();
         if let Some(seed) = self.switches.erratic_seed {
             return Arrangement::at_random(
                 seed ^ (self.since.0 / WINDOW_TICKS),
@@ -187,7 +211,9 @@ impl Placer {
                 self.vcpus,
             );
         }
-        let grouped_hosts = grouping.hosts().filter(|_| next.or(*lender).is_none());
+        let grouped_hosts = grouping
+            .hosts()
+            .filter(|_| next.or(*lender).is_none() && (far.course().is_none() || self.switches.shuffles));
         Arrangement { gathered_on: *next, lender: *lender, grouped_hosts }
     }
 
@@ -198,7 +224,8 @@ impl Placer {
         let so_far =
             |tally, since: GuestTime| Tally { elapsed: now.0.saturating_sub(since.0), offer, ..tally };
         let lately = so_far(tallies.lately, tallies.lately_since);
-        let awaits = tallies.steering.awaits_tally(&so_far(tallies.running, self.since), &lately);
+        let awaits = tallies.far.course().is_none()
+            && tallies.steering.awaits_tally(&so_far(tallies.running, self.since), &lately);
         if lately.elapsed >= WINDOW_TICKS && !awaits {
             (tallies.lately, tallies.lately_since) = (Tally::default(), now);
         }

@@ -7,8 +7,7 @@
 //! A trial that fails is not repeated for a long while, unless earlier spreading has saved enough time to pay for it. So a program
 //! whose phases differ is followed closely, and one that never gains is seldom disturbed.
 //!
-//! Spread vCPUs use chunks if they were fetching lines. They are gathered again as
-//! soon as one node has cores enough, and for a trial if one might hold all the pages that they use.
+//! [`FarSteering`](crate::FarSteering) takes over while programs run chunks.
 //!
 //! The sum of instructions can hide a vCPU that stands still while others run loops of their own. So one that fighting has *stalled*
 //! gathers them, however fast the rest are.
@@ -53,14 +52,9 @@ const STAY_ON_FIRST_NODE: u64 = 3000 * MILLISECOND;
 const LONGEST_GAP_IN_EXCHANGE: u64 = 3000 * MILLISECOND;
 /// Long enough for the node that the vCPUs move to to time its own round trips.
 const SLOW_LINK_MEMORY: u64 = 2000 * MILLISECOND;
-const LONGEST_FIGHT: u64 = 400 * MILLISECOND;
+pub(crate) const LONGEST_FIGHT: u64 = 400 * MILLISECOND;
 const LEAST_STAY_AFTER_STALL: u64 = 10_000 * MILLISECOND;
 const LONG_LULL: u64 = 3000 * MILLISECOND;
-/// vCPUs that run chunks are gathered after a lull of this length.
-const SHORT_LULL: u64 = 200 * MILLISECOND;
-/// Chunks empty the gathered node's cache, which costs seconds if the table soon fits again. So lines must first have been
-/// fetched for this long, or for half of the time since the vCPUs were gathered.
-const BUSY_BEFORE_CHUNKS: u64 = 4000 * MILLISECOND;
 /// The speed to beat is the best lately, so that a passing stall does not flatter a trial. It fades over this long.
 const MEMORY: u64 = 4000 * MILLISECOND;
 
@@ -109,6 +103,10 @@ pub struct Tally {
     pub is_busy_with_lines: bool,
     /// The most pages that one node has lately fetched lines from.
     pub rented_pages: u64,
+    /// How many chunks were undone because of what other vCPUs did.
+    pub lost_chunks: u64,
+    /// Whether some node is a hub, and is home to nothing.
+    pub has_hub: bool,
     /// The best node to gather on, if any will have them.
     pub offer: Option<Offer>,
     /// What the node with the devices offers.
@@ -147,8 +145,6 @@ pub type Placement = Option<NodeId>;
 /// The choice between gathering and spreading, as one node works it out.
 #[derive(Debug, Default)]
 pub struct Steering {
-    /// Whether spread vCPUs cannot run chunks, so that the rules for those do not apply.
-    pub(crate) lacks_chunks: bool,
     placement: Placement,
     /// The sum of all that has been tallied, which is this module's clock.
     now: u64,
@@ -164,11 +160,6 @@ pub struct Steering {
     /// Until when the world is likely to be waiting for answers from the guest.
     exchange_lasts_until: u64,
     link_is_slow_until: u64,
-    /// As the last window outside a trial was.
-    is_busy_with_lines: bool,
-    /// For how long the windows have been so, and when the vCPUs were last gathered or spread.
-    busy_for: u64,
-    switched_at: u64,
     trial: Option<Trial>,
     /// How long the vCPUs were kept gathered after the last stall.
     stay_after_stall: u64,
@@ -185,15 +176,11 @@ struct Trial {
     rival_speed: u64,
     /// How many times the usual time it is given.
     patience: u64,
-    /// Whether vCPUs that ran chunks are to start on whole pages.
-    tries_pages: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
 struct Winner {
     is_gathered: bool,
-    was_busy_with_lines: bool,
-    speed: u64,
     loser_speed: u64,
     stay: u64,
     stays_until: u64,
@@ -223,6 +210,8 @@ impl Tally {
         self.relies_on_lines |= other.relies_on_lines;
         self.is_busy_with_lines |= other.is_busy_with_lines;
         self.rented_pages = self.rented_pages.max(other.rented_pages);
+        self.lost_chunks = self.lost_chunks.saturating_add(other.lost_chunks);
+        self.has_hub |= other.has_hub;
         self.offer = self.offer.max(other.offer);
         self.devices_offer = self.devices_offer.max(other.devices_offer);
         self.is_link_slow |= other.is_link_slow;
@@ -236,14 +225,14 @@ impl Tally {
         self.longest_stall >= crate::timesheet::LONGEST_STALL_TICKS
     }
 
-    /// Whether the vCPUs are busy with lines of so few pages that the offered node could hold them all, if it compressed some.
-    pub(crate) fn may_fit_one_node(&self) -> bool {
-        self.is_busy_with_lines
+    /// Whether lines come from so few pages that a hub could hold them all, if it compressed some.
+    pub(crate) fn may_fit_hub(&self) -> bool {
+        self.has_hub
             && self.offer.is_some_and(|offer| self.rented_pages - self.rented_pages / 3 <= offer.room_pages)
     }
 
     /// Adds the next epoch.
-    fn extend(&mut self, next: Self) {
+    pub(crate) fn extend(&mut self, next: Self) {
         let elapsed = self.elapsed.saturating_add(next.elapsed);
         let written_pages = self.written_pages.saturating_add(next.written_pages);
         self.merge(next);
@@ -252,7 +241,7 @@ impl Tally {
 
     /// On a slow link, an interrupt from another node's devices takes a dozen round trips, and a move takes seconds of
     /// misses. So their node is the best unless another has more cores. Room does not count: it changes all through a repair.
-    fn best_offer(&self) -> Option<Offer> {
+    pub(crate) fn best_offer(&self) -> Option<Offer> {
         let is_good_enough = |offer: &Offer| self.offer.is_some_and(|best| offer.cores >= best.cores);
         self.devices_offer.filter(|_| self.is_link_slow).filter(is_good_enough).or(self.offer)
     }
@@ -347,9 +336,9 @@ impl Steering {
         self.is_window_void = true;
     }
 
-    /// Whether gathered vCPUs should start on whole pages, though they have been fetching lines.
-    pub fn calls_for_pages(&self) -> bool {
-        self.trial.is_some_and(|trial| trial.tries_pages)
+    /// Another has had the vCPUs here, so nothing that was learned before stands.
+    pub(crate) fn resume_from(&mut self, placement: Placement) {
+        *self = Self { placement, now: self.now, ..Self::default() };
     }
 
     /// What the next view should know.
@@ -361,14 +350,7 @@ impl Steering {
     fn recall(&mut self, Lesson { stay, stay_left }: Lesson, offer: Offer) {
         let stays_until = self.now.saturating_add(stay_left.clamp(STAY_IN_NEW_VIEW, LONGEST_STAY));
         let stay = stay.min(LONGEST_STAY);
-        self.winner = Some(Winner {
-            is_gathered: true,
-            was_busy_with_lines: self.is_busy_with_lines,
-            speed: 0,
-            loser_speed: 0,
-            stay,
-            stays_until,
-        });
+        self.winner = Some(Winner { is_gathered: true, loser_speed: 0, stay, stays_until });
         self.placement = Some(offer.node);
     }
 
@@ -381,75 +363,32 @@ impl Steering {
 
     fn consider(&mut self, window: &Tally) {
         let faded = self.best_speed - self.best_speed.saturating_mul(window.elapsed.min(MEMORY)) / MEMORY;
-        self.best_speed = if self.placement.is_some() && !window.is_busy_with_lines {
-            window.speed().max(faded)
-        } else {
-            window.speed()
-        };
-        self.note_lines(window);
+        self.best_speed = if self.placement.is_some() { window.speed().max(faded) } else { window.speed() };
         self.note_lull(window);
         self.note_savings(window);
         if let Some(winner) = self.winner.as_mut().filter(|winner| winner.is_gathered && window.is_repairing)
         {
             winner.stays_until = winner.stays_until.max(self.now + STAY_AFTER_REPAIR);
         }
-        if self.placement.is_none()
-            && !self.lacks_chunks
-            && window.relies_on_lines
-            && window.offer.is_some()
-            && self.lull >= SHORT_LULL
-        {
-            self.winner = None;
-            return self.switch(window);
-        }
         let has_stayed = self.winner.is_none_or(|winner| self.now >= winner.stays_until);
         // Thrashing can cost a hundred times the speed, and so does not wait for the end of a stay.
         let has_collapsed = self.winner.is_some_and(|winner| window.speed() < winner.loser_speed / 2);
         let is_in_slow_exchange =
             self.now < self.exchange_lasts_until && (window.is_link_slow || window.is_host_loaded);
-        let may_soon_fit = !self.lacks_chunks
-            && window.relies_on_lines
-            && self.busy_for < BUSY_BEFORE_CHUNKS.min((self.now - self.switched_at) / 2);
-        let has_slowed = has_collapsed || self.winner.is_some_and(|winner| window.speed() < winner.speed / 2);
-        let is_overdue =
-            self.now >= self.switched_at + LONGEST_STAY / 2 && window.speed() < self.best_gathered_speed / 4;
-        let tries_pages =
-            self.placement.is_none() && self.is_busy_with_lines && (window.may_fit_one_node() || is_overdue);
         let is_promising = match self.placement {
-            Some(_) if is_in_slow_exchange || may_soon_fit => false,
-            Some(_) => (has_stayed || has_slowed && self.is_busy_with_lines) && window.lacks_cores(),
+            Some(_) if is_in_slow_exchange => false,
+            Some(_) => has_stayed && window.lacks_cores(),
             None if self.best_gathered_speed > 0 && window.speed() > self.best_gathered_speed => false,
-            None => {
-                (has_stayed || has_collapsed)
-                    && (window.is_thrashing() || window.only_waits_for_lines() || tries_pages)
-            }
+            None => (has_stayed || has_collapsed) && (window.is_thrashing() || window.only_waits_for_lines()),
         };
         let may_follow_room = self.now >= STAY_ON_FIRST_NODE && !window.is_host_loaded;
         if is_promising {
             let stay = self.winner.filter(|_| window.relies_on_lines).map_or(0, |winner| winner.stay);
-            let changes_grain = self.is_busy_with_lines && self.placement.is_some() || tries_pages;
-            let least = if changes_grain { MOST_PATIENCE } else { 1 };
-            let patience = (stay / (STAY_PER_TRIAL * SHORTEST_TRIAL)).clamp(least, MOST_PATIENCE);
-            self.trial = Some(Trial { began: self.now, rival_speed: self.best_speed, patience, tries_pages });
+            let patience = (stay / (STAY_PER_TRIAL * SHORTEST_TRIAL)).clamp(1, MOST_PATIENCE);
+            self.trial = Some(Trial { began: self.now, rival_speed: self.best_speed, patience });
             self.switch(window);
         } else if self.placement.is_some() && (window.is_link_slow || may_follow_room) {
             self.placement = window.offer.map(|offer| offer.node);
-        }
-    }
-
-    /// Spread vCPUs use lines in chunks, so that gathering has won on whole pages says nothing.
-    fn note_lines(&mut self, window: &Tally) {
-        self.is_busy_with_lines = window.is_busy_with_lines && window.lacks_cores();
-        self.busy_for = if window.relies_on_lines && window.lacks_cores() {
-            self.busy_for.saturating_add(window.elapsed)
-        } else {
-            0
-        };
-        if self.is_busy_with_lines
-            && let Some(winner) = self.winner.as_mut().filter(|it| it.is_gathered && !it.was_busy_with_lines)
-        {
-            let stays_until = winner.stays_until.min(self.now + SHORTEST_STAY);
-            *winner = Winner { was_busy_with_lines: true, stay: SHORTEST_STAY, stays_until, ..*winner };
         }
     }
 
@@ -476,11 +415,7 @@ impl Steering {
             window.speed() > rival_speed / 4 && window.speed() - window.speed() / 8 > self.last_speed;
         let is_hopeless = took >= patience * SHORTEST_TRIAL
             && !is_warming_up
-            && if is_gathered {
-                window.fills_one_node() || window.is_busy_with_lines
-            } else {
-                window.is_hopeless(rival_speed)
-            };
+            && if is_gathered { window.fills_one_node() } else { window.is_hopeless(rival_speed) };
         if window.speed() > rival_speed || is_gathered && !window.lacks_cores() {
             self.end_trial(took, window.speed(), rival_speed);
         } else if is_hopeless || took >= patience * LONGEST_TRIAL {
@@ -490,7 +425,6 @@ impl Steering {
     }
 
     fn switch(&mut self, window: &Tally) {
-        self.switched_at = self.now;
         self.placement = window.offer.filter(|_| self.placement.is_none()).map(|offer| offer.node);
     }
 
@@ -507,13 +441,6 @@ impl Steering {
             (self.savings, stay, stays_until) = (left, SHORTEST_STAY, self.now + STAY_WITH_SAVINGS);
         }
         (self.trial, self.best_speed) = (None, speed);
-        self.winner = Some(Winner {
-            is_gathered,
-            was_busy_with_lines: self.is_busy_with_lines,
-            speed,
-            loser_speed,
-            stay,
-            stays_until,
-        });
+        self.winner = Some(Winner { is_gathered, loser_speed, stay, stays_until });
     }
 }

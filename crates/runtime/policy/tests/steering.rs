@@ -148,25 +148,3 @@ fn gathered_vcpus_do_not_follow_room_while_a_failovers_pause_may_last() {
     let mut after = |windows| (0..windows).fold(None, |_, _| steering.handle_tally(gathered));
     assert_eq!([after(28), after(1)], [HUB, ROOMIER].map(Some));
 }
-
-fn by_lines(rented_pages: u64, tally: Tally) -> Tally {
-    Tally { relies_on_lines: true, is_busy_with_lines: true, rented_pages, ..tally }
-}
-
-#[test]
-fn vcpus_that_keep_fetching_lines_run_chunks_until_a_lull() {
-    let (steering, chunks) = (&mut Steering::default(), by_lines(9000, window(20, 14, 0, 200)));
-    windows_gathered(steering, 1000, window(20, 1, 18, 10), window(20, 3, 0, 300));
-    let gathered = by_lines(9000, window(20, 3, 0, 40));
-    assert_eq!(windows_gathered(steering, 30, chunks, gathered), 30);
-    assert!(windows_gathered(steering, 1000, chunks, gathered) < 20);
-    let lone = by_lines(9000, window(1, 1, 0, 10));
-    assert!(windows_gathered(steering, 20, lone, lone) >= 18);
-}
-
-#[test]
-fn chunks_give_way_to_one_node_that_can_hold_their_pages() {
-    let (steering, in_chunks) = (&mut Steering::default(), |pages| by_lines(pages, window(20, 14, 0, 200)));
-    assert_eq!(windows_gathered(steering, 1000, in_chunks(9000), window(20, 3, 0, 400)), 0);
-    assert!(windows_gathered(steering, 1000, in_chunks(1200), window(20, 3, 0, 400)) > 800);
-}

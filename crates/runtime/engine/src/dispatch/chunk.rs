@@ -191,6 +191,9 @@ impl Chunks<'_> {
         for (line, bytes) in stale.clone() {
             conflicts.on_stale(line, lines.changed_words(line, bytes), lines.used_words(line), now);
         }
+        if !commits {
+            node.policy.placer.on_lost_chunk();
+        }
         self.end(commits);
         let Chunker { lines, conflicts, .. } = self.chunker();
         stale.for_each(|(line, bytes)| lines.install(line, bytes, conflicts));

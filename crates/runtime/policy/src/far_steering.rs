@@ -1,0 +1,86 @@
+//! Where the vCPUs run while programs use a table that fits in no node. Counts decide this, and nothing is tried.
+//!
+//! They are spread, and run chunks, as soon as some node is busy with lines. They stay so while only one of them works, since a
+//! move would empty every cache. Threads that fight for locks undo chunk after chunk, and get less done than one node's cores
+//! would. So they are gathered, for twice as long each time in a row. When no lines have been fetched for a while,
+//! [`Steering`](crate::Steering) decides again.
+
+use spanvm_units::GuestTime;
+
+use crate::steering::LONGEST_FIGHT;
+use crate::{Tally, WINDOW_TICKS};
+
+const SECOND: u64 = GuestTime::TICKS_PER_SECOND;
+/// Threads *fight* if they commit fewer instructions than this for each chunk that a rival undoes.
+const INSTRUCTIONS_PER_LOST_CHUNK: u64 = 50_000;
+/// A shorter fight costs less than two moves.
+const FIGHT_BEFORE_GATHERING: u64 = SECOND / 2;
+const SHORTEST_STAY: u64 = SECOND;
+const LONGEST_STAY: u64 = 32 * SECOND;
+/// A fight is not the next in a row if chunks have run for this long since the last.
+const PEACE: u64 = 5 * SECOND;
+const QUIET: u64 = 5 * SECOND;
+
+/// What the vCPUs should do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Course {
+    /// Stay spread, and run chunks.
+    Spread,
+    /// Stay on one node.
+    Gather,
+}
+
+/// The choice, as one node works it out. Every node is given the same tallies.
+#[derive(Debug, Default)]
+pub struct FarSteering {
+    course: Option<Course>,
+    /// The sum of all that has been tallied, and what that was when the course was taken.
+    now: u64,
+    since: u64,
+    window: Tally,
+    fought_for: u64,
+    quiet_for: u64,
+    stay: u64,
+}
+
+impl FarSteering {
+    /// Takes all nodes' tally of an epoch. Says what to do, unless no such table is in use.
+    pub fn handle_tally(&mut self, tally: Tally) -> Option<Course> {
+        self.now = self.now.saturating_add(tally.elapsed);
+        self.window.extend(tally);
+        if self.window.elapsed >= WINDOW_TICKS || self.course.is_none() {
+            let window = std::mem::take(&mut self.window);
+            let course = self.choose(&window);
+            if course != self.course {
+                (self.course, self.since, self.fought_for, self.quiet_for) = (course, self.now, 0, 0);
+            }
+        }
+        self.course
+    }
+
+    /// The last that it said.
+    pub fn course(&self) -> Option<Course> {
+        self.course
+    }
+
+    fn choose(&mut self, window: &Tally) -> Option<Course> {
+        let lasting = |so_far: u64, goes_on| if goes_on { so_far.saturating_add(window.elapsed) } else { 0 };
+        let has_table = window.is_busy_with_lines && !window.may_fit_hub();
+        let fights = window.instructions < window.lost_chunks.saturating_mul(INSTRUCTIONS_PER_LOST_CHUNK);
+        (self.fought_for, self.quiet_for) =
+            (lasting(self.fought_for, fights), lasting(self.quiet_for, !has_table));
+        let is_stuck = self.fought_for >= FIGHT_BEFORE_GATHERING || window.longest_fight >= LONGEST_FIGHT;
+        match self.course {
+            Some(Course::Gather) if self.now - self.since < self.stay && window.offer.is_some() => {
+                self.course
+            }
+            Some(Course::Spread) if is_stuck && window.offer.is_some() => {
+                let is_in_a_row = self.now - self.since < PEACE;
+                self.stay = (2 * self.stay * u64::from(is_in_a_row)).clamp(SHORTEST_STAY, LONGEST_STAY);
+                Some(Course::Gather)
+            }
+            _ if has_table => Some(Course::Spread),
+            _ => self.course.filter(|_| self.quiet_for < QUIET),
+        }
+    }
+}

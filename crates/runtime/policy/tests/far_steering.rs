@@ -1,0 +1,68 @@
+//! Where the vCPUs run while programs use a large table.
+
+use spanvm_policy::{Course, FarSteering, Offer, Tally, WINDOW_TICKS};
+use spanvm_units::NodeId;
+
+const SPREAD: Option<Course> = Some(Course::Spread);
+const GATHER: Option<Course> = Some(Course::Gather);
+
+fn quiet() -> Tally {
+    let offer = Some(Offer { cores: 3, room_pages: 1000, node: NodeId(7) });
+    Tally { elapsed: WINDOW_TICKS, instructions: 100_000_000, offer, ..Tally::default() }
+}
+
+fn busy() -> Tally {
+    Tally { is_busy_with_lines: true, rented_pages: 9000, lost_chunks: 100, ..quiet() }
+}
+
+fn fighting() -> Tally {
+    Tally { instructions: 1_000_000, ..busy() }
+}
+
+/// How many such windows it takes to change the course, and to which.
+fn next_change(steering: &mut FarSteering, tally: Tally) -> Option<(usize, Option<Course>)> {
+    let before = steering.course();
+    (1..=1000).map(|windows| (windows, steering.handle_tally(tally))).find(|&(_, course)| course != before)
+}
+
+#[test]
+fn vcpus_are_spread_at_the_first_sign_of_a_table_and_until_it_has_long_been_quiet() {
+    let steering = &mut FarSteering::default();
+    assert_eq!(next_change(steering, quiet()), None);
+    assert_eq!(next_change(steering, busy()), Some((1, SPREAD)));
+    assert_eq!(next_change(steering, busy()), None);
+    assert_eq!(next_change(steering, quiet()), Some((50, None)));
+}
+
+#[test]
+fn a_table_that_a_hub_may_hold_is_left_to_trials() {
+    let with_hub =
+        |rented_pages| FarSteering::default().handle_tally(Tally { has_hub: true, rented_pages, ..busy() });
+    assert_eq!([with_hub(1200), with_hub(9000)], [None, SPREAD]);
+}
+
+#[test]
+fn threads_that_fight_are_gathered_for_longer_each_time_until_there_is_peace() {
+    let steering = &mut FarSteering::default();
+    steering.handle_tally(busy());
+    let mut stay = |peaceful_windows| {
+        (0..peaceful_windows).for_each(|_| assert_eq!(steering.handle_tally(busy()), SPREAD));
+        assert_eq!(next_change(steering, fighting()), Some((5, GATHER)));
+        next_change(steering, busy()).expect("they are spread again").0
+    };
+    assert_eq!([0, 0, 0, 50].map(&mut stay), [10, 20, 40, 10]);
+}
+
+#[test]
+fn a_vcpu_that_stands_still_gathers_them_however_fast_the_rest_are() {
+    let steering = &mut FarSteering::default();
+    steering.handle_tally(busy());
+    assert_eq!(steering.handle_tally(Tally { longest_fight: 5 * WINDOW_TICKS, ..busy() }), GATHER);
+}
+
+#[test]
+fn they_stay_spread_if_no_node_will_have_them() {
+    let steering = &mut FarSteering::default();
+    steering.handle_tally(busy());
+    assert_eq!(next_change(steering, Tally { offer: None, ..fighting() }), None);
+}
