@@ -19,7 +19,7 @@ all: programs guests qemu
 programs: packages
 	cargo build --release --locked --workspace
 
-guests: toy linux stock-linux sysroot $(GUESTS)/kmers $(GUESTS)/witness $(GUESTS)/ballast $(GUESTS)/pump $(GUESTS)/contend $(GUESTS)/races
+guests: toy linux stock-linux sysroot $(GUESTS)/kmers $(GUESTS)/fill $(GUESTS)/witness $(GUESTS)/ballast $(GUESTS)/pump $(GUESTS)/contend $(GUESTS)/races
 
 packages:
 	@scripts/install-packages
@@ -59,6 +59,10 @@ $(GUESTS)/kmers: guest/kmers/kmers.c | packages
 planted: packages
 	cargo build --locked --workspace --bins
 	install -D target/debug/spanvm target/planted/spanvm
+
+$(GUESTS)/fill: guest/fill/fill.c | packages
+	@mkdir -p $(@D)
+	riscv64-linux-gnu-gcc -std=gnu17 -O2 -Wall -Wextra -Werror -o $@ $<
 
 $(GUESTS)/witness: guest/witness/witness.c | packages
 	@mkdir -p $(@D)

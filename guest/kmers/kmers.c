@@ -1,8 +1,10 @@
-// kmers READS THREADS OUTPUT: counts the canonical 31-mers of a FASTA file in one table that all threads share.
+// kmers READS THREADS OUTPUT [add|swap]: counts the canonical 31-mers of a FASTA file in one table that all threads share.
 //
 // An assembler shrugs off a lost write as one more sequencing error. This program cannot: every increment is in
 // its answer. OUTPUT gets the number of distinct 31-mers, their total, and a digest of every (31-mer, count),
 // which crates/checks/bench/src/kmers.rs works out too. Each sequence must be on one line.
+//
+// A count goes up by an atomic add, or with `swap` by a loop of compare-and-swap, as in programs whose counts saturate.
 
 #include <err.h>
 #include <fcntl.h>
@@ -11,6 +13,7 @@
 #include <stdatomic.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
@@ -33,6 +36,7 @@ static _Atomic size_t next_chunk;
 static struct slot *table;
 static size_t slots;  // a power of two
 static size_t threads;
+static int counts_by_swap;
 static pthread_barrier_t counted;
 
 static uint64_t mix(uint64_t value) {
@@ -41,13 +45,23 @@ static uint64_t mix(uint64_t value) {
     return value ^ value >> 32;
 }
 
+static void increment(_Atomic uint64_t *count) {
+    if (!counts_by_swap) {
+        atomic_fetch_add_explicit(count, 1, memory_order_relaxed);
+        return;
+    }
+    uint64_t seen = atomic_load_explicit(count, memory_order_relaxed);
+    while (!atomic_compare_exchange_weak_explicit(count, &seen, seen + 1, memory_order_relaxed, memory_order_relaxed))
+        ;
+}
+
 static void count_kmer(uint64_t kmer) {
     size_t start = mix(kmer);
     for (size_t probe = 0; probe < slots; probe++) {
         struct slot *slot = &table[(start + probe) & (slots - 1)];
         uint64_t key = atomic_load_explicit(&slot->key, memory_order_relaxed);
         if ((key == 0 && atomic_compare_exchange_strong(&slot->key, &key, kmer + 1)) || key == kmer + 1) {
-            atomic_fetch_add_explicit(&slot->count, 1, memory_order_relaxed);
+            increment(&slot->count);
             return;
         }
     }
@@ -118,8 +132,11 @@ static void map_text_and_table(const char *path) {
 
 int main(int count, char **arguments) {
     static struct worker workers[MAX_THREADS];
+    counts_by_swap = count == 5 && strcmp(arguments[4], "swap") == 0;
+    if (counts_by_swap || (count == 5 && strcmp(arguments[4], "add") == 0))
+        count--;
     if (count != 4 || (threads = atoi(arguments[2])) < 1 || threads > MAX_THREADS)
-        errx(2, "usage: kmers READS THREADS OUTPUT");
+        errx(2, "usage: kmers READS THREADS OUTPUT [add|swap]");
     map_text_and_table(arguments[1]);
 
     pthread_barrier_init(&counted, NULL, threads);

@@ -114,10 +114,12 @@ impl Runs {
     }
 
     /// Reports each figure's median as `NAME`, and its worst as `NAME_worst_run`. A figure called `NAME.CASE`
-    /// appears as `NAME_CASE`, and the worst case also as `NAME`.
+    /// appears as `NAME_CASE`, and the worst case also as `NAME`. A figure is unknown if one of its runs is.
     pub fn report(&self, figures: &mut Figures) {
         for (name, (worse, values)) in &self.0 {
             let pick = worse.picker();
+            let is_known = !values.iter().any(|value| value.is_nan());
+            let values = if is_known { &values[..] } else { &[f64::NAN] };
             let worst = values.iter().copied().fold(values[0], pick);
             let overall = name.split_once('.').map(|(overall, _)| overall.to_owned());
             for name in overall.into_iter().chain([name.replace('.', "_")]) {

@@ -24,9 +24,11 @@ pub mod reads;
 mod running;
 pub mod scale;
 pub mod shootdown;
+pub mod size;
 pub mod spanvm;
 pub mod state;
 pub mod storm;
+pub mod timeline;
 pub mod toy;
 pub mod workload;
 

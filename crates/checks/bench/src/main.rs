@@ -8,7 +8,7 @@ use clap::Parser;
 use spanvm_bench::flags::Part;
 use spanvm_bench::kmers::KmerSet;
 use spanvm_bench::{
-    assemble, cpu, demo, fault, genome, hot_page, io, pooled, programs, reads, scale, shootdown, storm,
+    assemble, cpu, demo, fault, genome, hot_page, io, pooled, programs, reads, scale, shootdown, size, storm,
 };
 
 /// Measures spanvm, and checks every answer.
@@ -17,6 +17,8 @@ use spanvm_bench::{
 enum Command {
     /// Assemble a genome on many nodes, and on QEMU
     Assemble(assemble::Options),
+    /// Time what full size changes: wide tables, lone threads, many vCPUs and repeats
+    Size(size::Options),
     /// Run programs whose threads share little on many nodes, and on one with all their cores
     Pooled(pooled::Options),
     /// Time five x86-64 assemblers on one node, against the same binaries on the host
@@ -48,6 +50,9 @@ enum Command {
         /// Draw the reads from this seed, not a fresh one
         #[arg(long)]
         seed: Option<u64>,
+        /// Draw a third of the reads from one stretch of 4,000 bases, as repeats do
+        #[arg(long)]
+        skewed: bool,
         #[command(flatten)]
         part: Part,
     },
@@ -63,6 +68,7 @@ enum Command {
 fn run(command: Command) -> Result<()> {
     match command {
         Command::Assemble(options) => assemble::run(&options)?.print(options.flags.json)?,
+        Command::Size(options) => size::run(&options)?.print(options.flags.json)?,
         Command::Pooled(options) => pooled::run(&options)?.print(options.flags.json)?,
         Command::Programs(options) => programs::run(&options)?.print(options.flags.json)?,
         Command::Io(options) => io::run(&options)?.print(options.flags.json)?,
@@ -73,9 +79,10 @@ fn run(command: Command) -> Result<()> {
         Command::Shootdown(options) => shootdown::run(&options)?.print(options.flags.json)?,
         Command::Scale(options) => scale::run(&options)?.print(options.flags.json)?,
         Command::Demo { nodes } => demo::run(nodes)?,
-        Command::Reads { file, seed, part } => {
+        Command::Reads { file, seed, skewed, part } => {
             let seed = seed.unwrap_or_else(|| rand::random::<u32>().into());
-            reads::write_file(&part.genome.load(part.bases())?, seed, &file)?;
+            let spread = if skewed { reads::Spread::Skewed } else { reads::Spread::Even };
+            reads::write_spread(&part.genome.load(part.bases())?, spread, seed, &file)?;
             println!("seed {seed}");
         }
         Command::Check { contigs, part } => {

@@ -71,6 +71,14 @@ impl Process {
     }
 }
 
+/// A process's time in user mode and in the kernel so far, or zeros if it has gone.
+pub(crate) fn cpu_seconds(pid: u32) -> [f64; 2] {
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
+    let after_name = stat.rsplit(')').next().unwrap_or_default();
+    let ticks = |field| after_name.split_whitespace().nth(field).and_then(|ticks| ticks.parse().ok());
+    [11, 12].map(|field| ticks(field).unwrap_or(0.0) / rustix::param::clock_ticks_per_second() as f64)
+}
+
 impl Drop for Process {
     /// `spanvm run` leaves its nodes running if it is killed outright. It passes one SIGTERM to its job, and stops
     /// the guest at the second.

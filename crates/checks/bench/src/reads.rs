@@ -20,17 +20,38 @@ const ERROR_RATE: f64 = 0.005;
 const DEPTH_SPAN_BASES: usize = 2000;
 /// The depth's bounds, over its mean.
 const DEPTH_RANGE: std::ops::Range<f64> = 0.5..1.5;
+/// The stretch that skewed reads favour, and the share of them that come from it.
+const REPEAT_BASES: usize = 4000;
+const REPEATED_SHARE: f64 = 1.0 / 3.0;
+
+/// How the reads lie on the genome.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Spread {
+    /// No place is more than three times as deep as another.
+    Even,
+    /// A third come from a few thousand bases, as they do from the repeats of a large genome.
+    Skewed,
+}
 
 /// Writes the reads of `genome` to a FASTA file.
 pub fn write_file(genome: &[u8], seed: u64, path: &Path) -> Result<()> {
+    write_spread(genome, Spread::Even, seed, path)
+}
+
+/// The same, however they lie.
+pub fn write_spread(genome: &[u8], spread: Spread, seed: u64, path: &Path) -> Result<()> {
     File::create(path)
-        .and_then(|file| write(genome, seed, BufWriter::new(file)))
+        .and_then(|file| write(genome, spread, seed, BufWriter::new(file)))
         .with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Writes the reads of `genome` as FASTA.
-pub fn write(genome: &[u8], seed: u64, mut out: impl Write) -> io::Result<()> {
+fn write(genome: &[u8], spread: Spread, seed: u64, mut out: impl Write) -> io::Result<()> {
     let mut sequencer = Sequencer::new(genome, seed);
+    if spread == Spread::Skewed {
+        let bases = REPEAT_BASES.min(genome.len());
+        sequencer.repeat = Some(&genome[sequencer.random.random_range(0..=genome.len() - bases)..][..bases]);
+    }
     for pair in 0..genome.len() * COVERAGE / (2 * READ_BASES) {
         for (mate, read) in (1..).zip(sequencer.read_pair()) {
             writeln!(out, ">{pair}/{mate}")?;
@@ -68,6 +89,7 @@ pub fn write_long(genome: &[u8], seed: u64, mut out: impl Write) -> io::Result<(
 
 struct Sequencer<'a> {
     genome: &'a [u8],
+    repeat: Option<&'a [u8]>,
     depths: Vec<f64>,
     random: ChaCha8Rng,
 }
@@ -76,7 +98,7 @@ impl<'a> Sequencer<'a> {
     fn new(genome: &'a [u8], seed: u64) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let depths = (0..genome.len() / DEPTH_SPAN_BASES + 2).map(|_| random.random_range(DEPTH_RANGE));
-        Self { genome, depths: depths.collect(), random }
+        Self { genome, repeat: None, depths: depths.collect(), random }
     }
 
     /// The two ends of one fragment, facing each other.
@@ -94,6 +116,9 @@ impl<'a> Sequencer<'a> {
     /// About 300 bases, from a place that is as likely as its depth says.
     fn draw_fragment(&mut self) -> &'a [u8] {
         let bases: usize = (0..4).map(|_| self.random.random_range(50..=100)).sum();
+        if let Some(repeat) = self.repeat.filter(|_| self.random.random_bool(REPEATED_SHARE)) {
+            return &repeat[self.random.random_range(0..=repeat.len() - bases)..][..bases];
+        }
         loop {
             let start = self.random.random_range(0..=self.genome.len() - bases);
             if self.random.random_bool(self.depth_at(start) / DEPTH_RANGE.end) {

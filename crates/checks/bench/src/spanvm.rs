@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::thread::sleep;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -12,9 +13,14 @@ use serde::Deserialize;
 use spanvm_job::Request;
 
 use crate::kernel_log;
-use crate::process::Process;
+use crate::process::{Process, cpu_seconds};
 use crate::running::Running;
 use crate::state::State;
+use crate::timeline::Timeline;
+
+/// What a tight cluster adds to every round trip.
+pub(crate) const TIGHT_ROUND_TRIP_US: u32 = 50;
+const SAMPLING_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The counts that say most about where a run's time went.
 const TELLING_COUNTS: [&str; 8] = [
@@ -87,6 +93,16 @@ struct NodeSummary {
     peak_spilled_bytes: u64,
 }
 
+/// A node had more of the guest than its cap allows.
+#[derive(Debug, thiserror::Error)]
+#[error("spilled {0} KiB of one node to disk")]
+pub(crate) struct Spilled(u64);
+
+/// An eighth of the RAM plus 32 MiB on ten nodes. Other counts get the same margin over a share with parity.
+pub(crate) fn node_memory_mib(nodes: usize, guest_mib: u64) -> Option<u64> {
+    (nodes >= 3).then(|| guest_mib * 9 / (8 * (nodes as u64 - 1)) + 32)
+}
+
 impl Summary {
     /// What the run in `folder` has left.
     pub fn read(folder: &Path) -> Result<Self> {
@@ -108,6 +124,12 @@ impl Summary {
         self.nodes.iter().map(|node| node.peak_spilled_bytes).max().unwrap_or(0)
     }
 
+    /// It is [`Spilled`] if any has.
+    pub(crate) fn check_unspilled(&self) -> Result<()> {
+        ensure!(self.spilled_bytes() == 0, Spilled(self.spilled_bytes() >> 10));
+        Ok(())
+    }
+
     /// Misses per million guest instructions, boot included.
     pub fn misses_per_million(&self) -> f64 {
         self.misses as f64 * 1e6 / self.instructions.max(1) as f64
@@ -125,6 +147,12 @@ impl Spanvm {
         std::env::current_exe().unwrap_or_default().with_file_name("spanvm")
     }
 
+    /// The same guest on a cluster that is like full servers: no node can hold it, none is a hub, and round trips are longer.
+    pub(crate) fn tight(self) -> Self {
+        let node_memory_mib = node_memory_mib(self.nodes, self.memory_mib);
+        Self { node_memory_mib, allow_hub: false, added_round_trip_us: TIGHT_ROUND_TRIP_US, ..self }
+    }
+
     /// Checks that the kernel of the run in `folder` had nothing to complain of.
     pub fn check_kernel_log(&self, folder: &Path) -> Result<()> {
         kernel_log::check_file(&self.state(folder).console_log())
@@ -135,6 +163,27 @@ impl Spanvm {
     /// Its input is empty, and ends once the dead node, if there is one, has been replaced.
     pub fn run(&self, request: &Request, folder: &Path) -> Result<Summary> {
         self.run_in(request, folder).with_context(|| format!("on spanvm (see {})", folder.display()))
+    }
+
+    /// The same, and samples the nodes from the job's first output until it ends, however it does.
+    pub fn run_watched(&self, request: &Request, folder: &Path, timeline: &mut Timeline) -> Result<Summary> {
+        let (running, has_ended) = mpsc::channel::<()>();
+        let watch = move || {
+            let (state, began, mut pause) = (self.state(folder), Instant::now(), Duration::ZERO);
+            while has_ended.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
+                let has_begun = fs::metadata(folder.join("stdout")).is_ok_and(|stdout| stdout.len() > 0);
+                pause = if has_begun { SAMPLING_INTERVAL } else { SAMPLING_INTERVAL / 50 };
+                let status = has_begun.then(|| serde_json::from_value(state.status().ok()?).ok()).flatten();
+                if let Some(status) = status.filter(|_| began.elapsed() < self.timeout) {
+                    timeline.add(began.elapsed().as_secs_f64(), &status, cpu_seconds);
+                }
+            }
+        };
+        thread::scope(|scope| {
+            scope.spawn(watch);
+            let _running = running;
+            self.run(request, folder)
+        })
     }
 
     fn state(&self, folder: &Path) -> State {

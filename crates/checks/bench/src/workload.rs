@@ -11,6 +11,7 @@ use spanvm_job::Request;
 
 use crate::genome::Genome;
 use crate::kmers::{self, KmerSet};
+use crate::reads::Spread;
 use crate::{built_guest, genome, name_of, reads};
 
 /// Runs `$1` while a line is printed ten times a second, so that epochs have to commit. It then leaves in `out`
@@ -38,10 +39,24 @@ pub enum Workload {
     Kmers,
 }
 
+/// How a job differs from the usual one.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Variant {
+    /// The size of abyss's filter, if not the one that suits the genome.
+    pub filter_mib: Option<u64>,
+    /// Whether the counter increments by compare-and-swap, and not by an atomic add.
+    pub counts_by_swap: bool,
+}
+
 impl Workload {
     /// The job that runs this on a sample, and leaves its results in `out`.
     pub fn request(self, sample: &Sample, threads: usize, out: &Path) -> Request {
-        let (command, answer) = self.command(sample, threads);
+        self.request_for(Variant::default(), sample, threads, out)
+    }
+
+    /// The same for a variant.
+    pub fn request_for(self, variant: Variant, sample: &Sample, threads: usize, out: &Path) -> Request {
+        let (command, answer) = self.command(variant, sample, threads);
         let mut inputs = vec![sample.reads.clone()];
         inputs.extend((self == Self::Kmers).then(|| built_guest("kmers")));
         let command = ["bash", "-c", WRAPPER, "job", &command, answer].map(Into::into).into();
@@ -49,25 +64,26 @@ impl Workload {
     }
 
     /// The shell command, and the file in which it leaves its answer.
-    pub(crate) fn command(self, sample: &Sample, threads: usize) -> (String, &'static str) {
-        let filter = match sample.source {
-            Genome::Pylori => "64M",
-            Genome::Coli => "192M",
-        };
+    pub(crate) fn command(self, variant: Variant, sample: &Sample, threads: usize) -> (String, &'static str) {
+        let filter_mib = variant.filter_mib.unwrap_or(match sample.source {
+            Genome::Pylori => 64,
+            Genome::Coli => 192,
+        });
+        let increment = if variant.counts_by_swap { "swap" } else { "add" };
         match self {
             Self::Idba => (
                 format!("idba_ud -r reads.fa -o out --mink 31 --maxk 31 --num_threads {threads}"),
                 "out/contig.fa",
             ),
             Self::Abyss => (
-                format!("abyss-bloom-dbg -k 41 -b {filter} --kc 3 -j {threads} reads.fa >contigs.fa"),
+                format!("abyss-bloom-dbg -k 41 -b {filter_mib}M --kc 3 -j {threads} reads.fa >contigs.fa"),
                 "contigs.fa",
             ),
             Self::Minia => (
                 format!("minia -in reads.fa -kmer-size 31 -abundance-min 3 -nb-cores {threads}"),
                 "reads.contigs.fa",
             ),
-            Self::Kmers => (format!("./kmers reads.fa {threads} census"), "census"),
+            Self::Kmers => (format!("./kmers reads.fa {threads} census {increment}"), "census"),
         }
     }
 
@@ -121,8 +137,19 @@ impl Sample {
 
     /// The same for any genome.
     pub fn of(source: Genome, bases: Option<usize>, seed: u64, folder: &Path) -> Result<Self> {
+        Self::drawn(source, bases, Spread::Even, seed, folder)
+    }
+
+    /// The same, however the reads lie.
+    pub fn drawn(
+        source: Genome,
+        bases: Option<usize>,
+        spread: Spread,
+        seed: u64,
+        folder: &Path,
+    ) -> Result<Self> {
         let (genome, reads) = (source.load(bases)?, folder.join("reads.fa"));
-        reads::write_file(&genome, seed, &reads)?;
+        reads::write_spread(&genome, spread, seed, &reads)?;
         Ok(Self { source, reads, genome: KmerSet::new(&[genome]), census: OnceCell::new() })
     }
 

@@ -1,11 +1,14 @@
 //! The data is what the benchmark says it is, and the checks can fail.
 
+use std::collections::HashMap;
+
 use spanvm_bench::agreement::{Agreement, MAX_QEMU_SAMPLES};
 use spanvm_bench::assemble::evidence::{self, Contigs};
-use spanvm_bench::figures::Figures;
+use spanvm_bench::figures::{Figures, Runs, Worse};
 use spanvm_bench::genome::{self, Genome, reverse_complement};
 use spanvm_bench::io::Stream;
 use spanvm_bench::kmers::{KmerSet, census};
+use spanvm_bench::reads::Spread;
 use spanvm_bench::workload::Sample;
 use spanvm_bench::{kernel_log, reads};
 
@@ -124,4 +127,27 @@ fn the_worst_of_several_jobs_is_unknown_if_any_is() {
         ratios.into_iter().for_each(|ratio| figures.keep_worst("worst", ratio, f64::max));
         assert_eq!(figures.to_json(), r#"{"worst":null}"#);
     }
+}
+
+#[test]
+fn a_third_of_skewed_reads_come_from_a_few_thousand_bases() {
+    let (file, genome) = (tempfile::NamedTempFile::new().unwrap(), genome());
+    let densest_share = |spread| {
+        reads::write_spread(&genome, spread, 1, file.path()).unwrap();
+        let places: HashMap<_, _> = genome.windows(100).zip(0..).collect();
+        let reads = genome::read_fasta(file.path()).unwrap();
+        let found: Vec<usize> = reads.iter().filter_map(|read| places.get(&read[..]).copied()).collect();
+        let within =
+            |start: usize| found.iter().filter(|&place| (start..start + 4100).contains(place)).count();
+        (0..BASES).step_by(100).map(within).max().unwrap() as f64 / found.len() as f64
+    };
+    assert!(densest_share(Spread::Even) < 0.15 && (0.33..0.45).contains(&densest_share(Spread::Skewed)));
+}
+
+#[test]
+fn a_figure_is_unknown_if_one_of_its_runs_is() {
+    let (mut runs, mut figures) = (Runs::default(), Figures::default());
+    [1.0, f64::NAN, 2.0].into_iter().for_each(|ratio| runs.record("ratio", Worse::Higher, ratio));
+    runs.report(&mut figures);
+    assert_eq!(figures.to_json(), r#"{"ratio":null,"ratio_worst_run":null}"#);
 }

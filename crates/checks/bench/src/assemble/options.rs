@@ -8,10 +8,9 @@ use clap::{Args, ValueEnum};
 
 use crate::flags::{Flags, Part};
 use crate::genome::Genome;
+use crate::spanvm::{TIGHT_ROUND_TRIP_US, node_memory_mib};
+use crate::timeline::Form;
 use crate::workload::Workload;
-
-/// What [`Setup::Delayed`] and [`Setup::Tight`] add to every round trip.
-const DELAYED_US: u32 = 50;
 
 /// Which part of the benchmark to run, and in what shape.
 #[derive(Args, Debug)]
@@ -43,6 +42,9 @@ pub struct Options {
     /// Leave protection off, and with it the figures that need it
     #[arg(long)]
     pub no_protect: bool,
+    /// How much to say of where each run's time went
+    #[arg(long, value_name = "FORM", default_value = "full")]
+    pub table: Form,
     /// Which genome to use, and how much of it
     #[command(flatten)]
     pub part: Part,
@@ -79,11 +81,14 @@ pub enum Figure {
     #[value(alias = "worst_delayed_vs_qemu")]
     Delayed,
     /// `large_tight_vs_qemu`: the same, with no hub
-    #[value(alias = "large_tight_vs_qemu")]
+    #[value(aliases = ["large_tight_vs_qemu", "busiest_node_share"])]
     Tight,
     /// `large_kmers_vs_qemu`: the same, for the k-mer counter alone
     #[value(alias = "large_kmers_vs_qemu")]
     Kmers,
+    /// `ten_vs_five_nodes`: the counter's speed, tight, over that with half of the nodes and vCPUs
+    #[value(alias = "ten_vs_five_nodes")]
+    Halved,
 }
 
 /// One way to run a job on spanvm.
@@ -99,6 +104,8 @@ pub(super) enum Setup {
     Delayed,
     /// The same, and no node may be a hub.
     Tight,
+    /// Tight, with half of the nodes and vCPUs.
+    Halved,
 }
 
 impl fmt::Display for Setup {
@@ -110,6 +117,7 @@ impl fmt::Display for Setup {
             Self::Crash => "crash",
             Self::Delayed => "delayed",
             Self::Tight => "tight",
+            Self::Halved => "halved",
         })
     }
 }
@@ -141,8 +149,10 @@ impl Options {
         match (&self.figures[..], self.is_large(), job == Workload::Kmers) {
             ([], false, _) => vec![VsQemu, VsOneNode, Protection, Crash, Delayed],
             ([], true, false) => vec![VsQemu, Tight],
-            ([], true, true) => vec![Kmers],
-            (chosen, _, is_kmers) => chosen.iter().copied().filter(|&one| one != Kmers || is_kmers).collect(),
+            ([], true, true) => vec![Kmers, Halved],
+            (chosen, _, is_kmers) => {
+                chosen.iter().copied().filter(|&one| is_kmers || !matches!(one, Kmers | Halved)).collect()
+            }
         }
     }
 
@@ -156,6 +166,8 @@ impl Options {
             Figure::Crash if main == Setup::Protected => vec![main, Setup::Crash],
             Figure::Delayed if many => vec![Setup::Delayed],
             Figure::Tight | Figure::Kmers if many => vec![Setup::Tight],
+            Figure::Halved if self.nodes >= 6 => vec![Setup::Tight, Setup::Halved],
+            Figure::Halved => vec![],
             _ => vec![main],
         };
         self.figures(job).into_iter().flat_map(needs).collect()
@@ -171,17 +183,25 @@ impl Options {
         match setup {
             Setup::Protected | Setup::Crash => true,
             Setup::Unprotected | Setup::OneNode => false,
-            Setup::Delayed | Setup::Tight => self.protects(self.main_setup()),
+            Setup::Delayed | Setup::Tight | Setup::Halved => self.protects(self.main_setup()),
         }
     }
 
     pub(super) fn added_round_trip_us(&self, setup: Setup) -> u32 {
-        let is_slower = matches!(setup, Setup::Delayed | Setup::Tight);
-        self.add_round_trip.saturating_add(if is_slower { DELAYED_US } else { 0 })
+        let is_slower = matches!(setup, Setup::Delayed | Setup::Tight | Setup::Halved);
+        self.add_round_trip.saturating_add(if is_slower { TIGHT_ROUND_TRIP_US } else { 0 })
     }
 
-    /// An eighth of the RAM plus 32 MiB on ten nodes. Other counts get the same margin over a share with parity.
-    pub(super) fn node_memory_mib(&self, guest_mib: u64) -> Option<u64> {
-        (self.nodes >= 3).then(|| guest_mib * 9 / (8 * (self.nodes as u64 - 1)) + 32)
+    /// The nodes and the vCPUs.
+    pub(super) fn shape(&self, setup: Setup) -> (usize, usize) {
+        match setup {
+            Setup::OneNode => (1, self.cpus),
+            Setup::Halved => (self.nodes / 2, self.cpus.div_ceil(2)),
+            _ => (self.nodes, self.cpus),
+        }
+    }
+
+    pub(super) fn node_memory_mib(&self, setup: Setup, guest_mib: u64) -> Option<u64> {
+        node_memory_mib(self.shape(setup).0, guest_mib)
     }
 }

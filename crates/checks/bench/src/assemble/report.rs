@@ -14,6 +14,7 @@ pub(super) struct Report<'a> {
     pub job: Workload,
     pub guest_mib: u64,
     pub summaries: &'a BTreeMap<Setup, Vec<Summary>>,
+    pub busiest_node_shares: &'a BTreeMap<Setup, Vec<f64>>,
     pub qemu_seconds: &'a [f64],
 }
 
@@ -21,7 +22,10 @@ impl Report<'_> {
     pub fn write(&self, figures: &mut Figures) {
         let job = self.job;
         figures.set(format!("{job}_guest_mib"), self.guest_mib);
-        figures.set(format!("{job}_node_memory_mib"), self.options.node_memory_mib(self.guest_mib));
+        figures.set(
+            format!("{job}_node_memory_mib"),
+            self.options.node_memory_mib(self.options.main_setup(), self.guest_mib),
+        );
         for (&setup, runs) in self.summaries.iter().filter(|(_, runs)| !runs.is_empty()) {
             self.describe_runs(setup, runs, figures);
         }
@@ -34,6 +38,14 @@ impl Report<'_> {
         // The counter is there to be right. The worst of the three assemblers is what counts.
         if job != Workload::Kmers {
             self.compare_setups(figures);
+        } else if let Some((halved, whole)) = self.seconds(Setup::Halved).zip(self.seconds(Setup::Tight)) {
+            figures.measure("ten_vs_five_nodes", halved / whole);
+        }
+        for (&setup, shares) in self.busiest_node_shares {
+            figures.measure(format!("{job}_{setup}_busiest_node_share"), self.median_of_all(shares));
+            if setup == Setup::Tight && matches!(job, Workload::Idba | Workload::Abyss) {
+                figures.keep_worst("busiest_node_share", self.median_of_all(shares), f64::max);
+            }
         }
     }
 
@@ -52,9 +64,7 @@ impl Report<'_> {
         figures.set(format!("{name}_peak_spilled_bytes"), runs.iter().map(Summary::spilled_bytes).max());
         let resident_mib = runs.iter().flat_map(Summary::resident_mib).max().unwrap_or(0);
         figures.set(format!("{name}_peak_resident_mib"), resident_mib);
-        if let Some(cap_mib) =
-            self.options.node_memory_mib(self.guest_mib).filter(|_| setup != Setup::OneNode)
-        {
+        if let Some(cap_mib) = self.options.node_memory_mib(setup, self.guest_mib) {
             figures.keep_worst("resident_beyond_cap_mib", resident_mib as f64 - cap_mib as f64, f64::max);
         }
     }
@@ -97,9 +107,9 @@ impl Report<'_> {
         Some(self.median_of_all(&Vec::from_iter(runs.iter().map(|run| run.job_seconds))))
     }
 
-    fn median_of_all(&self, seconds: &[f64]) -> f64 {
-        if seconds.len() == self.options.flags.runs as usize {
-            median(seconds.iter().copied())
+    fn median_of_all(&self, values: &[f64]) -> f64 {
+        if values.len() == self.options.flags.runs as usize {
+            median(values.iter().copied())
         } else {
             f64::NAN
         }

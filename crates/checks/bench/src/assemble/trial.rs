@@ -17,17 +17,14 @@ use crate::figures::{Figures, median};
 use crate::kmers::KmerSet;
 use crate::process::TimedOut;
 use crate::qemu::Qemu;
-use crate::spanvm::{Crash, Spanvm, Summary};
+use crate::spanvm::{Crash, Spanvm, Spilled, Summary};
+use crate::timeline::{Form, Timeline};
 use crate::workload::{Answer, Sample, Workload};
 
 /// The guest's RAM while a job's peak is found.
 const AMPLE_MIB: u64 = 4096;
 /// With a small peak, a quarter is no room for the kernel. Only `--short` gets this low.
 const LEAST_MIB: u64 = 256;
-
-#[derive(Debug, thiserror::Error)]
-#[error("spilled {0} KiB of one node to disk")]
-struct Spilled(u64);
 
 pub(super) struct Trial<'a> {
     options: &'a Options,
@@ -40,6 +37,7 @@ pub(super) struct Trial<'a> {
     qemu_contigs: Vec<KmerSet>,
     /// The runs that count, for every setup that is wanted.
     summaries: BTreeMap<Setup, Vec<Summary>>,
+    busiest_node_shares: BTreeMap<Setup, Vec<f64>>,
     qemu_files: Vec<Contigs>,
     contigs: Vec<(KmerSet, Contigs)>,
     /// Where doubted runs are kept, once there is one.
@@ -57,6 +55,11 @@ impl<'a> Trial<'a> {
             qemu_seconds: Vec::new(),
             qemu_contigs: Vec::new(),
             summaries: options.setups(workload).into_iter().map(|setup| (setup, Vec::new())).collect(),
+            busiest_node_shares: options
+                .setups(workload)
+                .into_iter()
+                .map(|setup| (setup, Vec::new()))
+                .collect(),
             qemu_files: Vec::new(),
             contigs: Vec::new(),
             evidence: None,
@@ -100,7 +103,9 @@ impl<'a> Trial<'a> {
             }
             match self.run_on_spanvm(setup, seed) {
                 Err(error) if error.is::<TimedOut>() => {
-                    if let Ok(summary) = Summary::read(&self.folder) {
+                    if let Ok(summary) = Summary::read(&self.folder)
+                        && self.options.table == Form::Full
+                    {
                         eprintln!("{job:<5} {setup:<11} until it was stopped: {}", summary.spell_counts());
                     }
                     figures.fail(format!("{job} {setup} timed out after {} s", self.options.flags.timeout));
@@ -131,9 +136,11 @@ impl<'a> Trial<'a> {
 
     fn run_on_spanvm(&mut self, setup: Setup, seed: u64) -> Result<()> {
         let out = self.fresh_out_folder();
-        let request = self.workload.request(self.sample, self.options.cpus, &out);
-        let guest = self.guest(setup, seed);
-        let summary = guest.run(&request, &self.folder)?;
+        let (guest, mut timeline) = (self.guest(setup, seed), Timeline::default());
+        let request = self.workload.request(self.sample, guest.cpus, &out);
+        let summary = guest.run_watched(&request, &self.folder, &mut timeline);
+        eprint!("{}", timeline.table(self.options.table));
+        let summary = summary?;
         let answer = self.workload.check(self.sample, &out)?;
         eprintln!(
             "{:<5} {setup:<11} {:7.1} s; {}; {:.0} misses per million; resident MiB {:?}",
@@ -143,13 +150,17 @@ impl<'a> Trial<'a> {
             summary.misses_per_million(),
             summary.resident_mib(),
         );
-        eprintln!("{:<17} {}", "", summary.spell_counts());
+        if self.options.table == Form::Full {
+            eprintln!("{:<17} {}", "", summary.spell_counts());
+        }
         guest.check_kernel_log(&self.folder)?;
         if let Some(kmers) = answer.contigs {
             self.contigs.push((kmers, self.file(setup, self.contigs.len() + 1, &out)?));
         }
-        let spilled_kib = summary.spilled_bytes() >> 10;
-        ensure!(spilled_kib == 0 || !self.options.is_large(), Spilled(spilled_kib));
+        if self.options.is_large() {
+            summary.check_unspilled()?;
+        }
+        self.busiest_node_shares.entry(setup).or_default().push(timeline.busiest_node_share());
         self.summaries.entry(setup).or_default().push(summary);
         Ok(())
     }
@@ -163,15 +174,15 @@ impl<'a> Trial<'a> {
         let options = self.options;
         let whole_s = || median(self.summaries[&Setup::Protected].iter().map(|run| run.job_seconds));
         let halfway = || Duration::from_secs_f64(whole_s() / 2.0);
-        let nodes = if setup == Setup::OneNode { 1 } else { options.nodes };
+        let (nodes, cpus) = options.shape(setup);
         Spanvm {
-            node_memory_mib: options.node_memory_mib(self.guest_mib).filter(|_| setup != Setup::OneNode),
+            node_memory_mib: options.node_memory_mib(setup, self.guest_mib),
             pin_cores: Some(options.pin_cores).filter(|&cores| cores > 0),
             added_round_trip_us: options.added_round_trip_us(setup),
-            allow_hub: setup != Setup::Tight,
+            allow_hub: !matches!(setup, Setup::Tight | Setup::Halved),
             protect: options.protects(setup),
             crash: (setup == Setup::Crash).then(|| Crash { after: halfway(), victim: seed as usize }),
-            ..options.flags.guest(nodes, options.cpus, self.guest_mib)
+            ..options.flags.guest(nodes, cpus, self.guest_mib)
         }
     }
 
@@ -220,7 +231,8 @@ impl<'a> Trial<'a> {
 
     pub(super) fn report(&self, figures: &mut Figures) {
         let Self { options, workload, guest_mib, .. } = *self;
-        let (summaries, qemu_seconds) = (&self.summaries, &self.qemu_seconds);
-        Report { options, job: workload, guest_mib, summaries, qemu_seconds }.write(figures);
+        let Self { summaries, busiest_node_shares, qemu_seconds, .. } = self;
+        Report { options, job: workload, guest_mib, summaries, busiest_node_shares, qemu_seconds }
+            .write(figures);
     }
 }

@@ -103,7 +103,7 @@ impl<'a> Case<'a> {
             let command = ["sh", "-c", BOOT, "job", &self.cpus.to_string()].map(Into::into).into();
             return Request { command, ..Request::default() };
         };
-        let (command, answer) = assembler.command(self.sample, self.cpus);
+        let (command, answer) = assembler.command(Default::default(), self.sample, self.cpus);
         Request {
             command: ["bash", "-c", ASSEMBLE, "job", &command, answer].map(Into::into).into(),
             ..assembler.request(self.sample, self.cpus, &self.folder.join("out"))
