@@ -4,15 +4,12 @@
 PREFIX := /usr/local
 GUESTS := build/guest
 TEST := $(if $(shell command -v cargo-nextest),cargo nextest run --no-fail-fast,cargo test --no-fail-fast)
-GIGABYTES := cargo test --locked --workspace --test command -- --ignored --test-threads 1 gigabytes::
+NO_CLUSTERS := --locked --workspace --exclude spanvm-acceptance --exclude spanvm-bench --exclude spanvm-verify
 # The reproducers make namespaces and file systems of their own.
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
 
 # The commits of format versions 1, 2 and 3.
 RELEASES := a5f9634 f15e914 560f235c
-
-# The planted bugs that are caught in seconds. `spanvm-verify --planted` tries them all.
-QUICK_PLANTS := repeated-interrupt misdirected-interrupt rewound-clock slow-failover dropped-disk-write
 
 all: programs guests qemu
 
@@ -90,10 +87,13 @@ lint: packages
 	scripts/cargo-deny --locked check bans licenses sources
 	scripts/lint-scripts
 
-# For every merge: the lints, and the tests that start no cluster of processes, less the simulator's longest.
+# For every merge: the lints, and the quick tests among those that start no cluster of processes.
 check: lint guests qemu
-	$(TEST) --locked --workspace --exclude spanvm-acceptance --exclude spanvm-bench --exclude spanvm-verify \
-		-- --skip delegations_and_time_slices
+	NEXTEST_PROFILE=check $(TEST) $(NO_CLUSTERS) -- --skip delegations_and_time_slices
+
+# For a change of the engine or a protocol: the same tests with the long searches, less the simulator's two longest.
+check-long: guests qemu
+	$(TEST) $(NO_CLUSTERS) -- --skip delegations_and_time_slices
 
 # Apart from the lints, because it fetches RustSec's advisories, and so can fail with no change of ours.
 audit:
@@ -105,17 +105,20 @@ fuzzers: toy
 	cargo build --manifest-path fuzz/Cargo.toml
 	fuzz/try
 
-test: lint all fuzzers planted
-	$(TEST) --locked --workspace
-	$(GIGABYTES)
-	target/release/spanvm-verify
-	target/release/spanvm-verify --planted $(QUICK_PLANTS)
-	$(AS_ROOT) tests/defects/run
-	target/release/spanvm-bench demo
+test-programs: packages
+	cargo test --locked --workspace --no-run --tests
+
+# tests/README.md has the stages. `tests/run STAGE` runs one again.
+test: packages
+	tests/run
+
+# The scripts whose bugs are still there.
+test-open: all
+	$(AS_ROOT) tests/defects/run --open
 
 # One stage of `make test`. It needs 15 GB of free disk.
 test-gigabytes: programs linux
-	$(GIGABYTES)
+	cargo test --locked --workspace --test command -- --ignored --test-threads 1 gigabytes::
 
 # Apart from the other tests, because installing its image's packages takes minutes.
 test-tools: programs linux tools assemblers
@@ -171,5 +174,5 @@ protocol: packages
 clean:
 	rm -rf build target fuzz/target
 
-.PHONY: all programs guests packages qemu fuzzers toy linux pooled tools assemblers sysroot stock-linux planted lint check audit test test-gigabytes test-tools test-services test-released test-models promises prove-promises demo install deb protocol clean
+.PHONY: all programs guests packages qemu fuzzers toy linux pooled tools assemblers sysroot stock-linux planted lint check check-long audit test-programs test test-open test-gigabytes test-tools test-services test-released test-models promises prove-promises demo install deb protocol clean
 .DELETE_ON_ERROR:

@@ -64,5 +64,5 @@ Three things were mended.
 - The exhaustive search has one narrow word at each home, always has room for undo, and finds deadlock but not livelock.
 - The counter's digest is compared with that of one thread in the same guest. Only the number of k-mers and their total are known beforehand.
 - `steered-counter` commits only some hundred chunks on four cores, where the vCPUs are gathered nearly all the time.
-- `make test` leaves out `steered-counter` and `tests/defects/chunks`. Both wait for what the nodes choose, and one run of `chunks-beside-calls` took 90 s for no known reason.
+- `steered-counter` and `tests/defects/chunks` wait for what the nodes choose, so `make test` gives them cores of their own. One run of `chunks-beside-calls` took 90 s for no known reason.
 - No check reads a share into a far page.

@@ -122,10 +122,13 @@ fn environment(id: u32) -> Vec<u8> {
     }
 }
 
-/// Turns are locks on files, because a test runner may give each test its own process.
+/// Turns are locks on files, because a test runner may give each test its own process. Each set of cores has its own.
 fn wait_for_turn() -> File {
     let turns = thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(CORES_PER_TEST));
-    let folder = repository().join("target/acceptance");
+    let status = fs::read_to_string("/proc/self/status").expect("/proc");
+    let cores =
+        status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:")).expect("a list of cores");
+    let folder = repository().join("target/acceptance").join(cores.trim());
     fs::create_dir_all(&folder).expect("a folder for turns");
     loop {
         for turn in 0..turns {
