@@ -14,7 +14,8 @@ use crate::hart::{Hart, Privilege};
 use crate::interpreter;
 use crate::mmu::{Mmu, Obstacle};
 use crate::runahead::buffer;
-use crate::tlb::{Reach, Tlb, code_window, leaves};
+use crate::tlb::{Tlb, code_window, leaves};
+use crate::trap::Purpose;
 use crate::walk::{Regime, Translation};
 
 pub use crate::csr::PlainCsr;
@@ -43,14 +44,18 @@ pub mod layout {
     pub const FILLED: usize = offset_of!(code_window::Items, filled);
     pub const FILLED_COUNT: usize = offset_of!(code_window::Items, filled_count);
 
-    /// The arrays of [`Leaves`], in the order in which they lie and are looked at. Each has so many items, and an item
-    /// maps two to the power of so many bytes.
-    pub const LEAF_SPAN_BITS: [u32; 2] = leaves::SPAN_BITS;
-    pub const LEAF_COUNT: usize = leaves::ITEMS;
-    /// An item is a key, which is its first virtual address plus the stamp, and then a value.
-    pub const LEAF_BYTES: usize = size_of::<leaves::Item>();
-    /// From this bit on, a value is the number of the first physical page.
-    pub const LEAF_PAGE_SHIFT: u32 = leaves::PAGE_SHIFT;
+    /// [`Leaves`] are looked at by superpage first. A row starts with a key, which is its first virtual address plus the
+    /// stamp, and maps two to the power of so many bytes.
+    pub const LEAF_ROW_BITS: u32 = leaves::ROW_BITS;
+    pub const LEAF_ROW_COUNT: usize = leaves::ROWS;
+    pub const LEAF_ROW_BYTES: usize = size_of::<leaves::Row>();
+    /// A superpage's item has 32 bits, and counts only if its row's key matches. It has flags, and the number of its first page.
+    pub const SUPERPAGE_BITS: u32 = leaves::SUPERPAGE_BITS;
+    pub const SUPERPAGE_COUNT: usize = LEAF_ROW_COUNT << (LEAF_ROW_BITS - SUPERPAGE_BITS);
+    pub const SUPERPAGE_FIRST_PAGE: u32 = leaves::FIRST_PAGE;
+    /// A page's item has a key, then 32 bits of flags, and then the number of the page.
+    pub const PAGE_LEAF_COUNT: usize = leaves::PAGE_ITEMS;
+    pub const PAGE_LEAF_BYTES: usize = size_of::<leaves::PageItem>();
 
     /// A [`Buffer`] starts with a hash table, which is probed linearly up to a key whose low half is zero. A key is
     /// the virtual address of a line's last byte, and the top bits of the key times the scatter choose its slot.
@@ -80,12 +85,10 @@ pub struct Windows {
 #[derive(Clone, Copy, Debug, Default)]
 #[repr(C)]
 pub struct Leaves {
-    /// The host address of the first item.
-    pub items: usize,
-    /// What the keys of live items end with.
-    pub stamp: u64,
-    /// The bit of a value that lets a load pass, and the one for a store.
-    pub passes: [u32; 2],
+    /// Where they are.
+    pub arrays: leaves::Arrays,
+    /// For a load, and for a store: some bits of an item's flags, and what they must be for the access to pass.
+    pub checks: [[u32; 2]; 2],
 }
 
 /// A runahead's store buffer, which takes the place of the lines. It lasts as long as the run. See [`layout`].
@@ -193,9 +196,10 @@ impl Assist<'_> {
     /// The leaves that the hart may use now, once it has been given its [windows](Self::windows).
     #[inline]
     pub fn leaves(&mut self) -> Leaves {
-        let (items, stamp) = self.tlb.leaves().whereabouts();
-        let reach = Reach::of(&Regime::of(self.hart));
-        Leaves { items, stamp, passes: [false, true].map(|writes| leaves::pass(reach, writes)) }
+        let regime = Regime::of(self.hart);
+        let checks =
+            [Purpose::Load, Purpose::Store].map(|purpose| regime.check(purpose).map(leaves::bits_of));
+        Leaves { arrays: self.tlb.leaves().arrays(), checks }
     }
 
     /// The store buffer, if the hart is running ahead.

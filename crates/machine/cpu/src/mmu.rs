@@ -214,12 +214,19 @@ impl<'a> Mmu<'a> {
         {
             return Ok(kept);
         }
-        let translation = if self.regime.satp.is_bare() {
-            Translation::identity(address)
+        let (translation, table) = if self.regime.satp.is_bare() {
+            (Translation::identity(address), None)
         } else {
-            self.walk(address, purpose)?
+            self.walk(address, purpose).map(|(translation, table)| (translation, Some(table)))?
         };
         self.tlb.note_walk(self.space, address, translation);
+        let is_ram = PageNumber::containing(translation.base).is_some();
+        let has_leaf =
+            translation.level > 0 && purpose != Purpose::Fetch && is_ram && self.bus.lines().is_some();
+        if let Some(table) = table.filter(|_| has_leaf) {
+            self.tlb.keep_superpage(address, translation, table);
+            return Ok(translation);
+        }
         // A page that is served by lines gets a leaf, and would only push a frame out of the table.
         let is_rented =
             || PageNumber::containing(translation.base).is_some_and(|page| self.bus.is_rented(page));
@@ -264,7 +271,7 @@ impl<'a> Mmu<'a> {
             if self.bus.note_line_hit(line) && borrow(self).is_ok() {
                 self.tlb.show_data(address, self.reach);
             }
-            self.tlb.leaves().show(address, translation, self.reach);
+            self.tlb.leaves().show(address, translation);
             return Ok(Some(Spot::in_line(found, address)));
         }
         let frame = kept.map_or_else(|| borrow(self), |kept| Ok(Some(kept)));

@@ -3,6 +3,7 @@
 //! Page tables are guest memory like any other: they may be junk, may be missing, and may change under the
 //! walk. The accessed and dirty bits are set by a compare-and-swap on the entry that was checked.
 
+use spanvm_memory::Frame;
 use spanvm_units::{Access, PAGE_BYTES};
 
 use crate::mmu::{Mmu, Obstacle};
@@ -19,6 +20,8 @@ const EXECUTE: u8 = 1 << 3;
 const USER: u8 = 1 << 4;
 const ACCESSED: u8 = 1 << 6;
 const DIRTY: u8 = 1 << 7;
+/// For each [`Purpose`].
+const PERMISSIONS: [u8; 3] = [EXECUTE, READ, WRITE];
 
 /// A value of `satp`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -70,6 +73,18 @@ impl Regime {
         let is_read_as_code = purpose == Purpose::Load && self.reads_executable_pages && flags.any(EXECUTE);
         is_reachable && (flags.allow(purpose) || is_read_as_code)
     }
+
+    /// Some flags, and what they must be for a load or a store to be permitted and recorded already.
+    pub fn check(&self, purpose: Purpose) -> [Flags; 2] {
+        let needed = Flags(PERMISSIONS[purpose as usize]).after(purpose).0;
+        match (self.is_user, self.reaches_user_pages) {
+            _ if self.satp.is_bare() => [needed, needed],
+            (true, _) => [needed | USER, needed | USER],
+            (false, true) => [needed, needed],
+            (false, false) => [needed | USER, needed],
+        }
+        .map(Flags)
+    }
 }
 
 /// The low byte of a page-table entry.
@@ -87,7 +102,7 @@ impl Flags {
 
     /// Whether the entry has the permission bit for this purpose.
     pub fn allow(self, purpose: Purpose) -> bool {
-        self.any([EXECUTE, READ, WRITE][purpose as usize])
+        self.any(PERMISSIONS[purpose as usize])
     }
 
     /// Whether the entry already records a use for this purpose.
@@ -142,6 +157,14 @@ impl Entry {
         self.flags().any(READ | EXECUTE)
     }
 
+    /// Where an address leads, if this is a leaf at that level and is aligned.
+    fn translation(self, address: u64, level: u32) -> Option<Translation> {
+        let inside_leaf = (1 << span_bits(level)) - 1;
+        let base = self.target() | (address & inside_leaf) >> PAGE_BITS << PAGE_BITS;
+        let translation = Translation { base, flags: self.flags(), level: level as u8 };
+        (self.target() & inside_leaf == 0).then_some(translation)
+    }
+
     fn is_valid(self) -> bool {
         let flags = self.flags();
         let is_reserved = self.bits >> 54 != 0
@@ -151,18 +174,42 @@ impl Entry {
     }
 }
 
+/// The page table in which a walk has ended. It is good until the TLB next forgets a page.
+#[derive(Clone, Copy)]
+pub(crate) struct LastTable {
+    frame: Frame,
+    level: u32,
+}
+
+impl LastTable {
+    /// Where another of its addresses leads, if that has a leaf here that has been accessed. A hart may keep those unasked.
+    pub fn translation(self, address: u64) -> Option<Translation> {
+        let entry = Entry { bits: self.frame.load::<8>(entry_offset(address, self.level)), address: 0 };
+        let is_used = entry.is_valid() && entry.is_leaf() && entry.flags().any(ACCESSED);
+        entry.translation(address, self.level).filter(|_| is_used)
+    }
+}
+
+/// Where in a page table at some level an address's entry is.
+fn entry_offset(address: u64, level: u32) -> usize {
+    8 * (address >> span_bits(level) & ((1 << INDEX_BITS) - 1)) as usize
+}
+
 impl Mmu<'_> {
     /// Translates an address through the page tables, and records the use in its leaf.
-    pub(crate) fn walk(&mut self, address: u64, purpose: Purpose) -> Result<Translation, Obstacle> {
-        let (leaf, level) = self.find_leaf(address, purpose)?;
-        let inside_leaf = (1 << span_bits(level)) - 1;
-        if leaf.target() & inside_leaf != 0 || !self.regime.permits(leaf.flags(), purpose) {
-            return Err(Exception::PageFault(purpose, address).into());
+    pub(crate) fn walk(
+        &mut self,
+        address: u64,
+        purpose: Purpose,
+    ) -> Result<(Translation, LastTable), Obstacle> {
+        let (leaf, table) = self.find_leaf(address, purpose)?;
+        let permitted =
+            leaf.translation(address, table.level).filter(|it| self.regime.permits(it.flags, purpose));
+        let mut translation = permitted.ok_or(Exception::PageFault(purpose, address))?;
+        if !translation.flags.record(purpose) {
+            translation.flags = self.record(leaf, address, purpose)?;
         }
-        let flags =
-            if leaf.flags().record(purpose) { leaf.flags() } else { self.record(leaf, address, purpose)? };
-        let base = leaf.target() | (address & inside_leaf) >> PAGE_BITS << PAGE_BITS;
-        Ok(Translation { base, flags, level: level as u8 })
+        Ok((translation, table))
     }
 
     /// Records a use in a leaf, and returns its flags. A runahead leaves it as it is, so the real hart will walk again.
@@ -177,7 +224,7 @@ impl Mmu<'_> {
         if held == leaf.bits { Ok(flags) } else { Err(Obstacle::Raced) }
     }
 
-    fn find_leaf(&mut self, address: u64, purpose: Purpose) -> Result<(Entry, u32), Obstacle> {
+    fn find_leaf(&mut self, address: u64, purpose: Purpose) -> Result<(Entry, LastTable), Obstacle> {
         let page_fault = Err(Exception::PageFault(purpose, address).into());
         let levels = self.regime.satp.levels();
         if !self.regime.satp.is_canonical(address) {
@@ -185,7 +232,7 @@ impl Mmu<'_> {
         }
         let mut table = self.regime.satp.root();
         for level in (0..levels).rev() {
-            let at = table + 8 * (address >> span_bits(level) & ((1 << INDEX_BITS) - 1));
+            let at = table + entry_offset(address, level) as u64;
             let outside_ram = Exception::AccessFault(purpose, address);
             let (frame, offset) = self.page_table(at, Access::Read)?.ok_or(outside_ram)?;
             let entry = Entry { bits: frame.load::<8>(offset), address: at };
@@ -193,7 +240,7 @@ impl Mmu<'_> {
                 break;
             }
             if entry.is_leaf() {
-                return Ok((entry, level));
+                return Ok((entry, LastTable { frame, level }));
             }
             table = entry.target();
         }

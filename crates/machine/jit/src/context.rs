@@ -106,9 +106,11 @@ pub(crate) mod at {
     pub const LINE_LAST_LOCK: i32 = field(offset_of!(Context, lines.last_lock));
     pub const LINE_CONTENT_BIAS: i32 = field(offset_of!(Context, lines.content_bias));
     pub const RECENT_LINES: i32 = field(offset_of!(Context, recent_lines));
-    pub const LEAVES: i32 = field(offset_of!(Context, leaves.items));
-    pub const LEAF_STAMP: i32 = field(offset_of!(Context, leaves.stamp));
-    pub const LEAF_PASSES: i32 = field(offset_of!(Context, leaves.passes));
+    pub const LEAVES: i32 = field(offset_of!(Context, leaves.arrays.pages));
+    pub const LEAF_ROWS: i32 = field(offset_of!(Context, leaves.arrays.rows));
+    pub const SUPERPAGES: i32 = field(offset_of!(Context, leaves.arrays.superpages));
+    pub const LEAF_STAMP: i32 = field(offset_of!(Context, leaves.arrays.stamp));
+    pub const LEAF_CHECKS: i32 = field(offset_of!(Context, leaves.checks));
     pub const UNTIL_SAMPLE: i32 = field(offset_of!(Context, until_sample));
     pub const BUFFER: i32 = field(offset_of!(Context, buffer.slots));
     pub const FREES_LOCKS: i32 = field(offset_of!(Context, buffer.frees_locks));

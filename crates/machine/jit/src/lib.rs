@@ -17,6 +17,7 @@ mod arena;
 mod context;
 mod emit;
 mod heat;
+mod leaves;
 mod lines;
 mod operand;
 mod page;

@@ -9,10 +9,11 @@ use std::mem::offset_of;
 use dynasmrt::{DynasmApi, DynasmLabelApi};
 use spanvm_cpu::assist::layout;
 use spanvm_memory::{Geometry, tag};
-use spanvm_units::{Access, Footprint, LINE_BYTES, PAGE_LINES, Use, WORD_BYTES};
+use spanvm_units::{Access, Footprint, LINE_BYTES, Use, WORD_BYTES};
 
 use crate::assembler::Ops;
 use crate::context::{Context, NOT_FOUND, STOPPED, at};
+use crate::leaves::translate;
 use crate::stubs::{load_residents, store_residents};
 
 /// One search in so many fails on purpose, so that the interpreter [tells the bus](spanvm_cpu::Bus::note_line_hit).
@@ -162,41 +163,6 @@ fn find_ahead(ops: &mut Ops, writes: bool) {
     load_residents(ops);
     x64!(ops; pop rcx; cmp rax, NOT_FOUND as i32; je >absent; mov rcx, rax; pop rax; sub rcx, rax);
     succeed(ops);
-}
-
-/// Turns the virtual address in `rdx` into the number of a physical line.
-fn translate(ops: &mut Ops, writes: bool) {
-    let item_bits = layout::LEAF_BYTES.ilog2();
-    for (array, span_bits) in layout::LEAF_SPAN_BITS.into_iter().enumerate() {
-        x64!(ops
-            ; rorx rcx, rdx, (span_bits - item_bits) as i8
-            ; and ecx, ((layout::LEAF_COUNT - 1) * layout::LEAF_BYTES) as i32
-            ; add rcx, [rbp + at::LEAVES]
-        );
-        if array > 0 {
-            x64!(ops; add rcx, (array * layout::LEAF_COUNT * layout::LEAF_BYTES) as i32);
-        }
-        x64!(ops
-            ; mov rax, rdx
-            ; and rax, -1 << span_bits
-            ; or rax, [rbp + at::LEAF_STAMP]
-            ; cmp rax, [rcx]
-            ; mov eax, (1 << span_bits) - 1
-            ; je >leaf
-        );
-    }
-    x64!(ops
-        ; jmp >absent
-        ; leaf:
-        ; mov rcx, [rcx + 8]
-        ; test [rbp + at::LEAF_PASSES + 4 * i32::from(writes)], ecx
-        ; jz >absent
-        ; shr rcx, layout::LEAF_PAGE_SHIFT as i8
-        ; shl rcx, PAGE_LINES.ilog2() as i8
-        ; and edx, eax
-        ; shr edx, LINE_BITS
-        ; add rdx, rcx
-    );
 }
 
 /// Points `rcx` to the first tag whose low half is that of the line in `rdx`. Comparing all eight at once spares the

@@ -145,7 +145,7 @@ impl Mmu<'_> {
         }
         let sight = self.look_beyond_tlb(address, translation);
         if matches!(sight, Sight::Line(..) | Sight::Absent(_)) && self.bus.lines().is_some() {
-            self.tlb.leaves().show(address, translation, self.reach);
+            self.tlb.leaves().show(address, translation);
         }
         Ok(sight)
     }

@@ -20,11 +20,12 @@ mod window;
 use std::ops::Range;
 
 use spanvm_memory::Frame;
+use spanvm_planted::planted;
 use spanvm_units::{Access, PAGE_BYTES, PageNumber};
 
 use crate::assist::Code;
 use crate::runahead::Speculation;
-use crate::walk::{Regime, Satp, Translation, span_bits};
+use crate::walk::{LastTable, Regime, Satp, Translation, span_bits};
 use code_window::CodeWindow;
 use growth::Growth;
 use leaves::Leaves;
@@ -32,7 +33,7 @@ pub use sizes::TlbSizes;
 pub(crate) use spaces::Space;
 use spaces::Spaces;
 use table::{Key, Table};
-use walks::{Walk, Walks};
+use walks::{Found, Walk, Walks};
 use window::Window;
 
 const REACHES: usize = 3;
@@ -208,13 +209,18 @@ impl Tlb {
     pub fn undo_walks(&mut self, numbers: Range<u64>, satp: Satp) -> bool {
         let (is_recent, space) = (self.walks.has(&numbers), self.spaces.find(satp));
         for number in numbers.take_while(|_| is_recent) {
-            let Walk { space: walked, address, is_superpage } = self.walks.get(number);
-            match self.leaves.as_mut() {
+            let Walk { space: walked, address, found } = self.walks.get(number);
+            let fence =
+                |tlb: &mut Self, address: u64| tlb.fence(Some(address..address.wrapping_add(1)), None);
+            match (self.leaves.as_mut(), found) {
                 _ if Some(walked) != space => continue,
+                (Some(_), Found::Row) if !planted("foreign-row") => {
+                    leaves::row_around(address).for_each(|address| fence(self, address))
+                }
                 // The entries of its other pages may have come from its leaf.
-                Some(_) if is_superpage => self.fence(Some(address..address.wrapping_add(1)), None),
-                Some(leaves) => leaves.hide(address),
-                None => {}
+                (Some(_), Found::Superpage | Found::Row) => fence(self, address),
+                (Some(leaves), Found::Page) => leaves.hide(address),
+                (None, _) => {}
             }
             self.table.remove_any_space(address);
         }
@@ -281,8 +287,24 @@ impl Tlb {
 
     /// A page walk has found something, which may be kept.
     pub(crate) fn note_walk(&mut self, space: Space, address: u64, translation: Translation) {
-        self.walks.add(Walk { space, address, is_superpage: translation.level > 0 });
-        self.spaces.note_leaf(address, translation.level);
+        let found = if translation.level > 0 { Found::Superpage } else { Found::Page };
+        self.walks.add(Walk { space, address, found });
+        // A fence finds the one leaf of a small superpage without that.
+        if translation.level > 1 {
+            self.spaces.note_leaf(address, translation.level);
+        }
+    }
+
+    /// Keeps what a walk has just found in the space that is shown, as a leaf and with no entry in the table.
+    pub(crate) fn keep_superpage(&mut self, address: u64, translation: Translation, table: LastTable) {
+        // An entry is looked at first, so one that did not suffice would be walked again for ever.
+        self.table.remove_any_space(address);
+        let leaves = self.leaves.get_or_insert_default();
+        leaves.show(address, translation);
+        if leaves.count_walk(address) {
+            leaves.fill(address, |address| table.translation(address));
+            self.walks.add(Walk { space: self.shown, address, found: Found::Row });
+        }
     }
 
     pub(crate) fn insert(&mut self, space: Space, address: u64, translation: Translation) {

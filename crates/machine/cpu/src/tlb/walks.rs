@@ -10,7 +10,16 @@ const KEPT_WALKS: usize = 8192;
 pub(super) struct Walk {
     pub space: Space,
     pub address: u64,
-    pub is_superpage: bool,
+    pub found: Found,
+}
+
+/// How much a walk has added to the TLB.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Found {
+    Page,
+    Superpage,
+    /// The superpages in a row of the [leaves](super::leaves).
+    Row,
 }
 
 #[derive(Default)]
