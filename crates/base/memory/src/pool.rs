@@ -15,9 +15,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::{fmt, io};
 
+use spanvm_units::PAGE_BYTES;
+
 use crate::bank::Bank;
 use crate::spill::{Failures, Spill, SpillError};
-use crate::{Frame, Log, LogFile};
+use crate::{Frame, FrameTable, Log, LogFile};
 
 /// So much of the file is in RAM at a time, unless a division leaves room for more.
 const BUDGET_PER_CACHED_PAGE: usize = 256;
@@ -27,6 +29,8 @@ const MOST_SLACK_PAGES: usize = 65_536;
 /// Views do not plan for a burst of undo or of messages, which may take this part of the budget.
 const BUDGET_PER_BURST_PAGE: usize = 16;
 const LEAST_BURST_PAGES: usize = 4096;
+/// That is four times what a table needs for frames whose pages lie together.
+const BUDGET_PER_FRAME_TABLE_BYTE: usize = 256;
 
 /// The source of every frame on a node.
 pub struct Pool {
@@ -148,6 +152,15 @@ impl Pool {
         lasting.copy_from(frame);
         self.free(frame);
         lasting
+    }
+
+    /// An empty table for so many pages, which reaches this pool's frames.
+    pub fn frame_table(&self, pages: usize) -> io::Result<FrameTable> {
+        FrameTable::new(
+            pages,
+            self.lasting().region.frame(0),
+            self.budget_pages() * PAGE_BYTES / BUDGET_PER_FRAME_TABLE_BYTE,
+        )
     }
 
     /// Says that a frame will soon be used, so that one in the file can be read meanwhile.

@@ -16,7 +16,7 @@ pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
 const MOST_HUGE_PAGES_AHEAD: usize = 32;
 
 /// Smaller regions stay in small pages, so that the host's rounding is a small part of them.
-const HUGE_FROM_BYTES: usize = 16 << 20;
+pub(crate) const HUGE_FROM_BYTES: usize = 16 << 20;
 
 /// Regions of pools that are gone. Only a simulator makes more than one pool.
 static RETIRED: Mutex<Vec<Region>> = Mutex::new(Vec::new());

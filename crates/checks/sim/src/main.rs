@@ -31,6 +31,9 @@ struct Arguments {
     /// Keep moving the vCPUs to any nodes, as groups might have them.
     #[arg(long)]
     shuffle: bool,
+    /// Have every other TLB use its node's table of frames from the start.
+    #[arg(long)]
+    wide_tlbs: bool,
     /// Give each node random advice of its own on where the vCPUs should run.
     #[arg(long)]
     erratic: bool,
@@ -43,10 +46,21 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, seeds, setup, mut without, lines, lending, shuffle, erratic, damage, threads } =
-        Arguments::parse();
+    let Arguments {
+        seed,
+        seeds,
+        setup,
+        mut without,
+        lines,
+        lending,
+        shuffle,
+        wide_tlbs,
+        erratic,
+        damage,
+        threads,
+    } = Arguments::parse();
     (without.lending, without.erratic_seed) = (lending, erratic.then_some(0));
-    (without.lines, without.shuffles) = (lines, shuffle);
+    (without.lines, without.shuffles, without.widens_tlbs) = (lines, shuffle, wide_tlbs);
     let (next, failures, coverage) = (AtomicU64::new(0), AtomicU64::new(0), Mutex::new(Coverage::default()));
     let run_seeds = || {
         while let Some(number) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|&number| number < seeds) {

@@ -5,7 +5,7 @@ use std::mem::offset_of;
 use std::num::NonZeroU64;
 use std::sync::atomic::AtomicBool;
 
-use spanvm_memory::PageBytes;
+use spanvm_memory::{FrameTableShape, PageBytes};
 use spanvm_units::{Access, PAGE_BYTES, PageNumber};
 
 use crate::bus::{Bus, Exit};
@@ -81,7 +81,7 @@ pub struct Windows {
     pub code: usize,
 }
 
-/// The translations by which a hart reaches lines. They last as its [`Windows`] do. See [`layout`].
+/// The translations by which a hart reaches lines, and the frames in its node's table. They last as its [`Windows`] do. See [`layout`].
 #[derive(Clone, Copy, Debug, Default)]
 #[repr(C)]
 pub struct Leaves {
@@ -118,7 +118,7 @@ pub trait Core {
 pub enum Route {
     /// Through its window, to a frame.
     Window,
-    /// Through its [`Leaves`], to a line.
+    /// Through its [`Leaves`], to a line or a frame.
     Leaves,
 }
 
@@ -200,6 +200,12 @@ impl Assist<'_> {
         let checks =
             [Purpose::Load, Purpose::Store].map(|purpose| regime.check(purpose).map(leaves::bits_of));
         Leaves { arrays: self.tlb.leaves().arrays(), checks }
+    }
+
+    /// The table in which the hart may look up the frames of its leaves' superpages. It lasts as the TLB does.
+    #[inline]
+    pub fn frame_table(&self) -> FrameTableShape {
+        self.tlb.frame_table().filter(|_| !self.tlb.is_speculating()).map(|it| it.shape()).unwrap_or_default()
     }
 
     /// The store buffer, if the hart is running ahead.

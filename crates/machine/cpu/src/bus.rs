@@ -1,9 +1,10 @@
 //! The seam between a hart and the rest of the machine: what it asks for, and why it stops.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use spanvm_memory::{Frame, LineCache};
+use spanvm_memory::{Frame, FrameTable, LineCache};
 use spanvm_units::{Access, GuestTime, LineNumber, PageNumber, Words};
 
 /// Where a hart gets memory and the time.
@@ -21,6 +22,19 @@ pub trait Bus {
     /// The same for a load or a store, which a line could serve too.
     fn data_frame(&mut self, page: PageNumber, access: Access) -> Lookup {
         self.frame(page, access)
+    }
+
+    /// Asks for the node's table of frames, for a TLB that thrashes. The TLB keeps it for good.
+    ///
+    /// A frame that the hart finds there is on loan as if it had asked for it. So whenever an entry loses a right, the TLB must
+    /// be told to forget the page, between two runs, before that counts as done.
+    fn frame_table(&mut self) -> Option<Arc<FrameTable>> {
+        None
+    }
+
+    /// The frame that has just been lent for so much is missing from that table. Says whether it has been added.
+    fn share_frame(&mut self, _page: PageNumber, _access: Access) -> bool {
+        false
     }
 
     /// The lines that the hart has of pages that its node does not hold. It is the same cache for a whole run.

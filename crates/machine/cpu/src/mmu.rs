@@ -221,9 +221,10 @@ impl<'a> Mmu<'a> {
         };
         self.tlb.note_walk(self.space, address, translation);
         let is_ram = PageNumber::containing(translation.base).is_some();
-        let has_leaf =
-            translation.level > 0 && purpose != Purpose::Fetch && is_ram && self.bus.lines().is_some();
-        if let Some(table) = table.filter(|_| has_leaf) {
+        let may_have_leaf = translation.level > 0 && purpose != Purpose::Fetch && is_ram;
+        if let Some(table) = table.filter(|_| may_have_leaf)
+            && (self.bus.lines().is_some() || self.is_wide_for(translation))
+        {
             self.tlb.keep_superpage(address, translation, table);
             return Ok(translation);
         }
@@ -265,6 +266,10 @@ impl<'a> Mmu<'a> {
         let (kept, words) = (self.tlb.frame(self.space, address, access), Words::touched(address, bytes));
         let usage = self.usage.unwrap_or(access.into());
         let borrow = |mmu: &mut Self| mmu.borrow(mmu.space, address, translation, access, FOR_DATA);
+        let is_wide = kept.is_none() && self.is_wide_for(translation);
+        if is_wide && let Some(frame) = self.find_shared(address, translation, line.page(), access) {
+            return Ok(Some(Spot::in_page(frame, address)));
+        }
         if kept.is_none()
             && let Some(found) = self.bus.lines().and_then(|lines| lines.hit(line, usage, words))
         {
@@ -274,7 +279,11 @@ impl<'a> Mmu<'a> {
             self.tlb.leaves().show(address, translation);
             return Ok(Some(Spot::in_line(found, address)));
         }
-        let frame = kept.map_or_else(|| borrow(self), |kept| Ok(Some(kept)));
+        let frame = match kept {
+            Some(kept) => Ok(Some(kept)),
+            None if is_wide => self.borrow_to_share(address, translation, line.page(), access),
+            None => borrow(self),
+        };
         if frame.is_err() {
             self.bus.note_missed_line(line, words);
         } else if access == Access::Read {
@@ -318,13 +327,66 @@ impl<'a> Mmu<'a> {
         let Some(page) = PageNumber::containing(translation.base) else {
             return Ok(None);
         };
-        let (frame, access) = match lend(self.bus, page, access) {
-            Lookup::Present(frame) => (frame, access),
-            Lookup::Writable(frame) => (frame, Access::Write),
-            Lookup::Missing => return Err(Obstacle::Miss(page, access)),
-            Lookup::NotRam => return Ok(None),
-        };
-        self.tlb.attach(space, address, translation, frame, access);
+        let loan = self.ask(page, access, lend)?;
+        loan.inspect(|&(frame, access)| self.tlb.attach(space, address, translation, frame, access));
+        Ok(loan.map(|(frame, _)| frame))
+    }
+
+    /// A frame, and the most that may be done with it. `None` outside RAM.
+    fn ask(
+        &mut self,
+        page: PageNumber,
+        access: Access,
+        lend: Lend,
+    ) -> Result<Option<(Frame, Access)>, Obstacle> {
+        match lend(self.bus, page, access) {
+            Lookup::Present(frame) => Ok(Some((frame, access))),
+            Lookup::Writable(frame) => Ok(Some((frame, Access::Write))),
+            Lookup::Missing => Err(Obstacle::Miss(page, access)),
+            Lookup::NotRam => Ok(None),
+        }
+    }
+}
+
+/// The data of a wide TLB's superpages.
+impl Mmu<'_> {
+    fn is_wide_for(&mut self, translation: Translation) -> bool {
+        self.tlb.is_wide_for(translation, || self.bus.frame_table())
+    }
+
+    /// Looks in the node's table, as translated code does.
+    fn find_shared(
+        &mut self,
+        address: u64,
+        to: Translation,
+        page: PageNumber,
+        access: Access,
+    ) -> Option<Frame> {
+        // The translation may be an entry's from before the TLB was wide.
+        if self.tlb.leaf(address).is_none() {
+            self.tlb.leaves().show(address, to);
+        }
+        let loan = self.tlb.frame_table()?.get(page).filter(|&(_, most)| most >= access)?;
+        self.tlb.keep_widely(address, to, loan, false);
+        self.tlb.show_data(address, self.reach);
+        self.bus.note_new_page(address);
+        Some(loan.0)
+    }
+
+    /// Asks the bus for a frame that the node's table lacks.
+    fn borrow_to_share(
+        &mut self,
+        address: u64,
+        to: Translation,
+        page: PageNumber,
+        access: Access,
+    ) -> Result<Option<Frame>, Obstacle> {
+        let Some(loan @ (frame, most)) = self.ask(page, access, FOR_DATA)? else { return Ok(None) };
+        if self.bus.share_frame(page, most) {
+            self.tlb.keep_widely(address, to, loan, true);
+        } else {
+            self.tlb.attach(self.space, address, to, frame, most);
+        }
         Ok(Some(frame))
     }
 }

@@ -10,9 +10,10 @@ use std::sync::atomic::AtomicBool;
 
 use spanvm_cpu::assist::{Assist, Buffer, Leaves, Route, Windows};
 use spanvm_cpu::{Bus, Exit, Hart, Privilege, Tlb};
-use spanvm_memory::{Geometry, LineCache};
+use spanvm_memory::{FrameTableShape, Geometry, LineCache};
 use spanvm_units::{Access, PAGE_BYTES};
 
+use crate::frames::FRAMES_SAMPLED_ONE_IN;
 use crate::lines::{RecentLines, SAMPLED_ONE_IN};
 use crate::page::Page;
 use crate::region::LONGEST_RUN;
@@ -28,7 +29,7 @@ pub(crate) const DATA_BIAS: usize = PAGE_BYTES.ilog2() as usize;
 pub(crate) const UNRESERVED: u64 = 1;
 /// No page starts at one either.
 const NO_PAGE: u64 = 1;
-/// Added to the address of an LR or an SC that has found a line. Until the guest's next fence, a window and a leaf may
+/// Added to the address of an LR or an SC that has gone by the leaves. Until the guest's next fence, a window and a leaf may
 /// lead one address to different words, so an SC matches only an LR that went the same way.
 pub(crate) const BY_LINE: u64 = 2;
 
@@ -61,6 +62,9 @@ pub(crate) struct Context<'a> {
     leaves: Leaves,
     /// How many searches of them are left before one is sampled.
     until_sample: u32,
+    /// The same for the node's table of frames, which is zeros unless the hart may use it.
+    until_frame_sample: u32,
+    frames: FrameTableShape,
     /// It is zeros unless the hart is running ahead, and then the leaves are.
     buffer: Buffer,
     /// The virtual page in which the last errand has skipped a store of zeros. Others there are skipped too.
@@ -112,6 +116,10 @@ pub(crate) mod at {
     pub const LEAF_STAMP: i32 = field(offset_of!(Context, leaves.arrays.stamp));
     pub const LEAF_CHECKS: i32 = field(offset_of!(Context, leaves.checks));
     pub const UNTIL_SAMPLE: i32 = field(offset_of!(Context, until_sample));
+    pub const UNTIL_FRAME_SAMPLE: i32 = field(offset_of!(Context, until_frame_sample));
+    pub const FRAME_ENTRIES: i32 = field(offset_of!(Context, frames.entries));
+    pub const FRAME_PAGES: i32 = field(offset_of!(Context, frames.pages));
+    pub const FRAME_ORIGIN: i32 = field(offset_of!(Context, frames.origin));
     pub const BUFFER: i32 = field(offset_of!(Context, buffer.slots));
     pub const FREES_LOCKS: i32 = field(offset_of!(Context, buffer.frees_locks));
     pub const BLANK_PAGE: i32 = field(offset_of!(Context, blank_page));
@@ -181,6 +189,8 @@ impl Context<'_> {
             leaves: Leaves::default(),
             recent_lines: RecentLines::default(),
             until_sample: 1 + (hart.retired() % u64::from(SAMPLED_ONE_IN)) as u32,
+            until_frame_sample: 1 + (hart.retired() % u64::from(FRAMES_SAMPLED_ONE_IN)) as u32,
+            frames: FrameTableShape::default(),
             buffer: Buffer::default(),
             tlb,
             bus,
@@ -313,6 +323,12 @@ impl Context<'_> {
             }
             buffer => (buffer.unwrap_or_default(), Leaves::default()),
         };
+        self.frames = self.assist().frame_table();
+        if self.frames.pages != 0 && self.leaves.arrays.rows == 0 {
+            self.leaves = self.assist().leaves();
+            // That says that there are no lines.
+            self.leaves.arrays.pages = 0;
+        }
         self.buffer.frees_locks = self.tlb.frees_locks();
         self.is_user = self.hart.privilege() == Privilege::User;
         if !self.is_user {

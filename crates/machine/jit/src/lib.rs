@@ -16,6 +16,7 @@ mod assembler;
 mod arena;
 mod context;
 mod emit;
+mod frames;
 mod heat;
 mod leaves;
 mod lines;

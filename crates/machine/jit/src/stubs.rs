@@ -12,6 +12,7 @@ use crate::arena::Arena;
 use crate::assembler::{Ops, Place, RESIDENTS, Transfer};
 use crate::context::{Context, QUANTUM_INSTRUCTIONS, at};
 use crate::emit::{enter_page, find_jump, find_row};
+use crate::frames::find_frame;
 use crate::lines::find_line;
 
 /// The depth of calls at which the stack is dropped. A quantum can add 16 bytes for each instruction.
@@ -31,7 +32,7 @@ pub(crate) struct Stubs {
     pub errand: usize,
     /// Is called when a block has overdrawn the budget, with the block's offset in `dx` and its length above.
     pub refuel: usize,
-    /// [Finds a line](find_line) for each [`Use`].
+    /// Finds a [frame](find_frame) or else a [line](find_line), for each [`Use`].
     pub find_line: [usize; Use::ALL.len()],
 }
 
@@ -46,7 +47,11 @@ impl Stubs {
         };
         let leave = add(&leave);
         let (jump, link) = (add(&jump), add(&link));
-        let find_line = Use::ALL.map(|usage| add(&|ops| find_line(ops, usage)));
+        let find_line = Use::ALL.map(|usage| {
+            let start = add(&|ops| find_frame(ops, usage.access()));
+            add(&|ops| find_line(ops, usage));
+            start
+        });
         let stubs = Self {
             leave,
             jump,

@@ -339,6 +339,29 @@ fn vcpu_that_returns_to_a_space_sees_nothing_that_came_from_a_leaf_made_while_it
 }
 
 #[test]
+fn vcpu_that_returns_to_a_space_sees_nothing_of_a_row_that_was_filled_while_it_was_away() {
+    const SUPERPAGES: usize = 8;
+    const LAST: u64 = (SUPERPAGES as u64 - 1) * (PAGE << INDEX_BITS);
+    for address in [LAST, LAST + PAGE] {
+        let mut node = Node::with_lines();
+        let remap = |node: &mut Node| {
+            (0..SUPERPAGES).for_each(|index| node.set_leaf(0, 1, index, node.next_frame << INDEX_BITS))
+        };
+        node.enter(1, 0, 0);
+        node.enter(0, 0, 1);
+        remap(&mut node);
+        (0..SUPERPAGES as u64 - 1)
+            .for_each(|index| _ = node.execute(1, 0, LOAD, [index * (PAGE << INDEX_BITS), 0]));
+        let walks = node.tlbs[0].0.walks();
+        let old = node.execute(1, 0, LOAD, [address, 0]);
+        assert_eq!(node.tlbs[0].0.walks(), walks, "the row has not been filled");
+        remap(&mut node);
+        node.enter(0, 1, 0);
+        assert_ne!(node.execute(0, 0, LOAD, [address, 0]), old);
+    }
+}
+
+#[test]
 fn fence_of_any_address_in_a_superpage_ends_the_leaf_that_runahead_made_of_it() {
     for level in [1, 2] {
         let mut node = Node::with_lines();

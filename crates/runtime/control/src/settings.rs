@@ -24,6 +24,7 @@ impl GuestSettings {
         switches.lines = LineUse::from_environment()?;
         switches.lending = env::var("SPANVM_LENDING").unwrap_or_default().parse()?;
         switches.shuffles = env::var_os("SPANVM_SHUFFLE").is_some();
+        switches.widens_tlbs = env::var_os("SPANVM_WIDE_TLBS").is_some();
         Ok(Self { switches, takes_census: env::var_os("SPANVM_CENSUS").is_some() })
     }
 }

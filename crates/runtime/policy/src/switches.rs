@@ -52,6 +52,7 @@ heuristics! {
     KernelFirst "kernel-first" "A gathered vCPU that has waited in its kernel resumes before those that run programs",
     WorkerQueues "worker-queues" "Each worker has a run queue of its own",
     SharedTlbs "shared-tlbs" "vCPUs in one address space share TLBs",
+    FrameTable "frame-table" "TLBs that thrash look a program's huge pages up in one table of the node's frames",
     BackgroundWork "background-work" "Staging is left to idle cores where it can be",
     Keepalives "keepalives" "A node whose keepalives are overdue is given up on before its heartbeats are",
     RecoveryGrace "recovery-grace" "Rebuilding and planned views wait after a failover, and while they stall a vCPU",
@@ -78,6 +79,8 @@ pub struct Switches {
     pub lending: Lending,
     /// Whether the vCPUs keep moving to any nodes, as groups might have them. This is for tests.
     pub shuffles: bool,
+    /// Whether every other TLB uses the node's table of frames from the start, for all pages. This is for tests.
+    pub widens_tlbs: bool,
     /// With a seed, all advice on where the vCPUs should run is random. This is for the simulator.
     pub erratic_seed: Option<u64>,
 }
@@ -98,6 +101,7 @@ impl Switches {
         lines: LineUse::Never,
         lending: Lending::Never,
         shuffles: false,
+        widens_tlbs: false,
         erratic_seed: None,
     };
 

@@ -6,7 +6,7 @@
 //!
 //! The table starts small, since there may be thousands, and grows when it thrashes.
 //! Accesses look only at its *windows*, which show the entries that the hart can use as it is now.
-//! Where there is no frame, they look at its [`leaves`], and then in the hart's cache of lines.
+//! Where there is no frame, they look at its [`leaves`], and then in the [node's frames](wide) or the hart's cache of lines.
 
 pub(crate) mod code_window;
 mod growth;
@@ -15,11 +15,13 @@ mod sizes;
 mod spaces;
 mod table;
 mod walks;
+mod wide;
 mod window;
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use spanvm_memory::Frame;
+use spanvm_memory::{Frame, FrameTable};
 use spanvm_planted::planted;
 use spanvm_units::{Access, PAGE_BYTES, PageNumber};
 
@@ -34,6 +36,7 @@ pub(crate) use spaces::Space;
 use spaces::Spaces;
 use table::{Key, Table};
 use walks::{Found, Walk, Walks};
+use wide::{Scatter, Wide};
 use window::Window;
 
 const REACHES: usize = 3;
@@ -53,8 +56,10 @@ const MOST_PAGES_FENCED_SINGLY: u64 = 128;
 /// One hart's cache of translations and frames. It may be replaced by an empty one between any two runs.
 pub struct Tlb {
     table: Table,
-    /// They are made when a bus first has lines.
+    /// They are made when a bus first has lines, or when it is wide.
     leaves: Option<Leaves>,
+    wide: Option<Wide>,
+    scatter: Scatter,
     spaces: Spaces,
     /// The space that the windows and the leaves show.
     shown: Space,
@@ -127,6 +132,8 @@ impl Tlb {
         Self {
             table: Table::new(FIRST_ENTRIES, most_patches(most_entries)),
             leaves: None,
+            wide: None,
+            scatter: Scatter::default(),
             spaces: Spaces::new(),
             shown: Space::NONE,
             most_entries,
@@ -137,6 +144,11 @@ impl Tlb {
             frees_locks: false,
             blank_page: None,
         }
+    }
+
+    /// Makes it use a [table of frames](crate::Bus::frame_table) from the start, and for all pages. This is for tests.
+    pub fn widen_eagerly(&mut self, frames: Arc<FrameTable>) {
+        self.wide = Some(Wide::new(frames, true));
     }
 
     /// Gives up all but `keep` of the access to a physical page, under every virtual address that it has.
@@ -310,6 +322,7 @@ impl Tlb {
     pub(crate) fn insert(&mut self, space: Space, address: u64, translation: Translation) {
         let key = Key::new(address, space);
         if self.table.rival(key).is_some_and(|rival| self.spaces.is_live(rival)) {
+            self.scatter.handle_eviction(address, translation);
             self.note_eviction(address);
         }
         self.spaces.note_leaf(address, translation.level);
@@ -345,7 +358,43 @@ impl Tlb {
         let entries = self.table.len();
         if entries < self.most_entries && self.growth.handle_eviction(address, entries) {
             self.table.start_again(self.most_entries.min(GROWTH * entries));
-            self.growth = Growth::default();
+            (self.growth, self.scatter) = Default::default();
+        }
+    }
+}
+
+/// A wide TLB.
+impl Tlb {
+    #[inline]
+    pub(crate) fn frame_table(&self) -> Option<&FrameTable> {
+        self.wide.as_ref().map(|wide| &*wide.frames)
+    }
+
+    /// Whether a translation's frame should be looked for in the node's table, which `ask` gives if that is new.
+    #[inline]
+    pub(crate) fn is_wide_for(
+        &mut self,
+        translation: Translation,
+        ask: impl FnOnce() -> Option<Arc<FrameTable>>,
+    ) -> bool {
+        let counts = wide::counts(translation);
+        if counts && self.wide.is_none() && self.scatter.calls_for_width(self.most_entries) {
+            self.wide = ask().map(|frames| Wide::new(frames, false));
+        }
+        self.wide.as_ref().is_some_and(|wide| counts || wide.is_eager)
+    }
+
+    /// Keeps the frame of an access that it [is wide for](Self::is_wide_for), if the page deserves an entry.
+    pub(crate) fn keep_widely(
+        &mut self,
+        address: u64,
+        to: Translation,
+        loan: (Frame, Access),
+        was_missing: bool,
+    ) {
+        let has_entry = self.table.translation(Key::new(address, self.shown)).is_some();
+        if has_entry || self.wide.as_mut().is_some_and(|wide| wide.handle_use(address, was_missing)) {
+            self.attach(self.shown, address, to, loan.0, loan.1);
         }
     }
 }

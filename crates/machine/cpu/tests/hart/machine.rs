@@ -43,10 +43,12 @@ impl Ram {
         bytes
     }
 
+    pub fn frame_of(&self, page: PageNumber) -> Frame {
+        self.frames[page.index()]
+    }
+
     pub fn page_contents(&self, page: PageNumber) -> [u8; PAGE_BYTES] {
-        let mut bytes = [0; PAGE_BYTES];
-        self.frames[page.index()].read(0, &mut bytes);
-        bytes
+        self.frame_of(page).to_bytes()
     }
 
     /// Moves a page to the `spare` frame, and returns its old one, full of junk.

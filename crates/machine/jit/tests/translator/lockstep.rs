@@ -52,6 +52,12 @@ impl<'a> Lockstep<'a> {
         self.translated.ram.lines = Some(LineCache::new(lines).unwrap());
     }
 
+    /// Has the translated hart look for its frames in a table.
+    pub fn share_frames(&mut self) {
+        self.translated.ram.share_frames();
+        self.translated.tlb = self.translated.ram.new_tlb();
+    }
+
     /// Has this called at some of the disturbances, with the translated hart.
     pub fn meddle(&mut self, meddler: impl FnMut(&Translator, &Hart, &mut Tlb, &mut Ram) + 'a) {
         self.meddler = Some(Box::new(meddler));
@@ -173,7 +179,7 @@ impl<'a> Lockstep<'a> {
             0..140 => ram.touched().choose_multiple(random, 4),
             140..144 => ram.touched().collect(),
             144..200 => return ram.luck = random.random_range(1..8),
-            200 => return *tlb = Tlb::new(),
+            200 => return *tlb = ram.new_tlb(),
             _ => return,
         };
         pages.into_iter().for_each(|page| ram.take(tlb, page, keep));

@@ -19,5 +19,6 @@ mod random;
 mod reservations;
 mod runahead;
 mod same_state;
+mod superpages;
 mod sweep;
 mod trial;

@@ -5,9 +5,10 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use spanvm_cpu::{Bus, Lookup, Tlb, Want};
-use spanvm_memory::{Frame, LineCache, LineFrame, PageBytes, SetFull};
+use spanvm_memory::{Frame, FrameTable, LineCache, LineFrame, PageBytes, SetFull};
 use spanvm_units::{Access, GuestTime, LINE_BYTES, LineNumber, PAGE_BYTES, PageNumber, Rights, Words};
 
 thread_local! {
@@ -39,6 +40,7 @@ pub struct Ram {
     /// Whether a miss is given only the words that it has touched.
     pub splits_lines: bool,
     pub line_misses: u64,
+    shared: Option<Arc<FrameTable>>,
 }
 
 impl Ram {
@@ -53,7 +55,20 @@ impl Ram {
             missed_line,
             splits_lines,
             line_misses,
+            shared: None,
         }
+    }
+
+    /// Gives it a table of frames, which every later TLB uses.
+    pub fn share_frames(&mut self) {
+        let near = self.page(PageNumber(0)).frame;
+        self.shared = Some(FrameTable::new(self.end.index(), near, 0).unwrap().into());
+    }
+
+    pub fn new_tlb(&self) -> Tlb {
+        let mut tlb = Tlb::new();
+        self.shared.iter().for_each(|frames| tlb.widen_eagerly(frames.clone()));
+        tlb
     }
 
     fn page(&mut self, page: PageNumber) -> &mut Page {
@@ -145,6 +160,7 @@ impl Ram {
     }
 
     fn forget(&mut self, tlb: &mut Tlb, page: PageNumber, keep: Option<Access>) {
+        self.shared.iter().for_each(|frames| _ = frames.restrict(page, keep));
         tlb.forget(page, keep);
         self.page(page).is_sealed &= keep.is_some();
     }
@@ -214,6 +230,12 @@ impl Ram {
 impl Bus for Ram {
     fn lines(&self) -> Option<&LineCache> {
         self.lines.as_ref()
+    }
+
+    fn share_frame(&mut self, page: PageNumber, access: Access) -> bool {
+        self.shared
+            .as_ref()
+            .is_some_and(|frames| frames.insert(page, self.pages[&page].frame, access).is_ok())
     }
 
     fn may_write(&self, page: PageNumber) -> bool {

@@ -154,6 +154,14 @@ impl std::ops::BitAnd for TlbSet {
     }
 }
 
+impl std::ops::BitOr for TlbSet {
+    type Output = Self;
+
+    fn bitor(self, others: Self) -> Self {
+        Self(self.0 | others.0)
+    }
+}
+
 impl TlbSet {
     /// Whether it has no TLB.
     pub fn is_empty(self) -> bool {

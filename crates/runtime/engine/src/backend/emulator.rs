@@ -10,7 +10,7 @@ use spanvm_coherence::{TlbId, TlbSet};
 use spanvm_cpu::{Bus, Delegation, Exit, Hart, Lookup, Privilege, Runahead, Satp, Sweep, Swept, Tlb};
 use spanvm_jit::Translator;
 use spanvm_membership::View;
-use spanvm_memory::{Frame, LineCache};
+use spanvm_memory::{Frame, FrameTable, LineCache};
 use spanvm_policy::{Advice, Guess, LONGEST_SLICE_INSTRUCTIONS, Miss, SliceAdvice};
 use spanvm_profile::CodePage;
 use spanvm_units::{Access, GuestTime, LineNumber, PageNumber, Words};
@@ -18,6 +18,7 @@ use spanvm_vcpu::{Forgotten, Vcpu};
 
 use super::page_runahead::PageRunahead;
 use super::runahead::{Lookout, Phase};
+use super::shared_frames::SharedFrames;
 use super::tlbs::{Fenced, Rival, Tlbs};
 use super::{Ahead, Backend, Depth, GuestMemory, Run, Serial, Stop, Survey, observe_hart, time_slice};
 use crate::context::Context;
@@ -98,6 +99,7 @@ impl Executor<'_> {
 struct MemoryBus<'a, M> {
     memory: &'a mut M,
     tlb: TlbId,
+    frames: &'a SharedFrames,
     fenced: &'a mut Fenced,
     sweep: &'a mut Sweep,
     lines: Option<&'a LineCache>,
@@ -177,6 +179,7 @@ impl Backend for Emulator {
             bus: MemoryBus {
                 memory,
                 tlb: id,
+                frames: self.tlbs.frames(),
                 fenced,
                 sweep,
                 lines: run.lines,
@@ -238,6 +241,7 @@ impl Backend for Emulator {
                 self.set_kicked(slot, true)
             }
         };
+        let tlbs = tlbs | self.tlbs.frames().restrict(page, keep);
         let in_use =
             tlbs.below(self.tlbs.len()).filter_map(|tlb| self.tlbs.forget(tlb, page, keep, kick).err());
         in_use
@@ -440,6 +444,14 @@ impl<M: GuestMemory> Bus for MemoryBus<'_, M> {
         } else {
             self.memory.map(page, access, self.tlb)
         }
+    }
+
+    fn frame_table(&mut self) -> Option<Arc<FrameTable>> {
+        self.frames.join(self.tlb)
+    }
+
+    fn share_frame(&mut self, page: PageNumber, access: Access) -> bool {
+        self.memory.share(page, access, self.tlb)
     }
 
     fn is_rented(&self, page: PageNumber) -> bool {

@@ -8,6 +8,7 @@ mod emulator;
 mod guards;
 mod page_runahead;
 mod runahead;
+mod shared_frames;
 mod time_slice;
 mod tlbs;
 
@@ -142,7 +143,10 @@ pub(crate) trait GuestMemory {
     /// A page's frame, which a TLB may keep until it is revoked.
     fn map(&mut self, page: PageNumber, access: Access, tlb: TlbId) -> Lookup;
 
-    /// The same for a page that code is translated from, which must not change until then.
+    /// Offers every TLB the frame that this one has just been given for so much, if it may. Says whether it has.
+    fn share(&mut self, page: PageNumber, access: Access, tlb: TlbId) -> bool;
+
+    /// The same as [`Self::map`] for a page that code is translated from, which must not change until then.
     fn seal(&mut self, page: PageNumber, tlb: TlbId) -> Option<Frame>;
 
     /// As [`Bus::is_blank`](spanvm_cpu::Bus::is_blank).

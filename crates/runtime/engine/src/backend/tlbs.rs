@@ -21,6 +21,7 @@ use spanvm_vcpu::{FenceClock, TlbLedger};
 pub(crate) use spanvm_vcpu::{Fenced, Serial};
 
 use super::guards::Guards;
+use super::shared_frames::SharedFrames;
 use crate::context::Context;
 
 /// A window that was in use after all takes a few milliseconds to fill again.
@@ -32,6 +33,7 @@ pub(crate) struct Tlbs {
     for_harts: usize,
     of_chunks: TlbSet,
     are_shared: bool,
+    frames: SharedFrames,
     /// How often one has been given to another address space.
     handovers: AtomicU64,
     clock: FenceClock,
@@ -70,18 +72,19 @@ impl Tlbs {
         let budget_pages = view.member(cx.me).map_or(0, |me| me.budget_pages as usize);
         let TlbSizes { count, entries } = TlbSizes::of(vcpus, cores, budget_pages * PAGE_BYTES);
         let chunk_entries = entries * count / vcpus.max(count).max(1) / TLB_ENTRIES_PER_CHUNK_ENTRY;
+        let frames = SharedFrames::new(count, cx, view);
+        let new_tlb = |number: usize| {
+            let mut tlb = Tlb::with_most_entries(if number < count { entries } else { chunk_entries });
+            if number < count && frames.is_eager_for(number) {
+                frames.join(TlbId(number as u16)).into_iter().for_each(|table| tlb.widen_eagerly(table));
+            }
+            Box::new(tlb)
+        };
         let entry = |number| Entry {
             space: u64::MAX.into(),
             lent_at: 0.into(),
             ledger: Mutex::leaf(TlbLedger::new(number)),
-            state: Mutex::leaf((
-                State::Free(Box::new(Tlb::with_most_entries(if number < count {
-                    entries
-                } else {
-                    chunk_entries
-                }))),
-                Guards::default(),
-            )),
+            state: Mutex::leaf((State::Free(new_tlb(number)), Guards::default())),
         };
         let of_chunks = count..count + if cx.switches.lines.allows_chunks(are_gathered) { vcpus } else { 0 };
         Self {
@@ -89,6 +92,7 @@ impl Tlbs {
             for_harts: count,
             of_chunks: of_chunks.map(|number| TlbId(number as u16)).collect(),
             are_shared: vcpus > cores,
+            frames,
             handovers: 0.into(),
             clock: FenceClock::default(),
             trimmed_at: cx.host.now(),
@@ -97,6 +101,10 @@ impl Tlbs {
 
     pub fn len(&self) -> usize {
         self.all.len()
+    }
+
+    pub fn frames(&self) -> &SharedFrames {
+        &self.frames
     }
 
     pub fn clock(&self) -> &FenceClock {
@@ -177,6 +185,7 @@ impl Tlbs {
 
     /// Takes every right to write out of every TLB, while the node is stopped. Now and then it trims them too.
     pub fn forget_writes(&mut self, now: Duration) {
+        self.frames.forget_writes();
         let trims = now >= self.trimmed_at + TRIM_INTERVAL;
         if trims {
             self.trimmed_at = now;
@@ -249,6 +258,9 @@ impl Tlbs {
         page: PageNumber,
         keep: Option<Access>,
     ) -> Result<(), Rival> {
+        if minds_harts && self.frames.allows_more(page, keep) {
+            return Err(Rival::Hart);
+        }
         // TLBs share a set's bits, so a set of the chunks' may name the very hart that asks.
         let counts = |&id: &TlbId| Some(id) != except && (minds_harts || usize::from(id.0) >= self.for_harts);
         for id in tlbs.below(self.all.len()).filter(counts) {

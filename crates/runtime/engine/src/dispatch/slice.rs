@@ -320,6 +320,10 @@ impl GuestMemory for SliceMemory<'_> {
         lookup
     }
 
+    fn share(&mut self, page: PageNumber, access: Access, tlb: TlbId) -> bool {
+        self.guest.memory(|memory| memory.share(page, access, tlb))
+    }
+
     fn seal(&mut self, page: PageNumber, tlb: TlbId) -> Option<Frame> {
         self.guest.memory(|memory| memory.seal(page, tlb))
     }

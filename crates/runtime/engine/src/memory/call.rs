@@ -93,6 +93,16 @@ impl Call<'_> {
         self.at(page, |shard| shard.map(page, access, tlb, temporary))
     }
 
+    /// Enters a page that a lent TLB has just mapped in the node's table of frames, unless it is on its way out. Says whether it has.
+    pub fn share(&mut self, page: PageNumber, access: Access, tlb: TlbId) -> bool {
+        // Each eviction of a page in that table would wait for every vCPU that uses the table.
+        (self.node.is_home_of(page) || self.node.cx.pool.is_roomy())
+            && self.at(page, |shard| {
+                let frame = shard.cache.pages.lookup(page, access);
+                frame.is_some_and(|frame| shard.node.cpus.tlbs().frames().insert(page, frame, access, tlb))
+            })
+    }
+
     /// How many pages this node has granted itself for this call to map.
     pub fn own_grants(&self) -> u32 {
         self.pending.own_grants
