@@ -140,7 +140,8 @@ impl Frame {
 
     /// Whether the frame holds only zeros.
     pub fn is_blank(self) -> bool {
-        (0..PAGE_BYTES).step_by(8).all(|offset| self.load::<8>(offset) == 0)
+        // A copy has all of its misses in flight at once, and a loop that may end at any word has not.
+        self.load::<8>(0) == 0 && self.to_bytes() == [0; PAGE_BYTES]
     }
 
     /// Gives the frame the content of another.
