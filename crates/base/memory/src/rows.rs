@@ -118,6 +118,14 @@ impl Rows {
         unsafe { (*read_tag, *write_tag) = (self.never(address), self.never(address)) };
     }
 
+    /// Lets an address's row be only read.
+    #[inline]
+    pub fn protect(&mut self, address: u64) {
+        let [.., write_tag] = self.words(address);
+        // SAFETY: the word is within the mapping.
+        unsafe { *write_tag = self.never(address) };
+    }
+
     #[inline(always)]
     fn words(&self, address: u64) -> [*mut u64; 3] {
         [0, 1, 2].map(|array| self.addends.wrapping_add(array * self.stride + self.index_of(address)))

@@ -4,7 +4,7 @@
 //!
 //! Exactly the entries that hold a frame are on a chain, chosen by their physical page. There are as many
 //! chains as entries, so forgetting a page takes constant time for each entry that it ends. An entry leaves
-//! every window before it changes.
+//! every window before it changes, unless it only loses the right to write.
 
 use spanvm_memory::{Frame, huge_table, sparse_table};
 use spanvm_units::{Access, PAGE_BYTES, PageNumber};
@@ -223,8 +223,10 @@ impl Table {
         if keep.is_none() {
             self.detach(slot);
         } else if self.entries[slot].access > keep {
-            self.hide(slot);
-            self.entries[slot].access = keep;
+            let entry = &mut self.entries[slot];
+            entry.access = keep;
+            let windows = (0..REACHES).filter(|window| entry.shown_in >> window & 1 != 0);
+            windows.for_each(|window| self.data[window].protect(entry.key.page));
         }
     }
 

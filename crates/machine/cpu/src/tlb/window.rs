@@ -64,12 +64,17 @@ impl Window {
     }
 
     pub fn hide(&mut self, page: u64) {
-        // The page may have been shown in rows that have since been given back, and hiding it must take no memory.
-        if let Some(rows) = &mut self.rows
-            && self.patches.contains_key(&patch_of(rows, page))
-        {
-            rows.hide(page);
-        }
+        self.rows_with(page).into_iter().for_each(|rows| rows.hide(page));
+    }
+
+    /// Lets a page be only read.
+    pub fn protect(&mut self, page: u64) {
+        self.rows_with(page).into_iter().for_each(|rows| rows.protect(page));
+    }
+
+    /// The page may have been shown in rows that have since been given back, and changing it must take no memory.
+    fn rows_with(&mut self, page: u64) -> Option<&mut Rows> {
+        self.rows.as_mut().filter(|rows| self.patches.contains_key(&patch_of(rows, page)))
     }
 
     /// Hides every row, unless the window [has lost count](Self::has_lost_count).
