@@ -338,7 +338,7 @@ impl Grains {
     }
 
     /// Only programs run in chunks, so a guest that has none owns its lines.
-    fn may_use_chunks(&self) -> bool {
+    pub(crate) fn may_use_chunks(&self) -> bool {
         self.usage == LineUse::Chunks && self.has_programs.load(Relaxed)
     }
 

@@ -431,6 +431,7 @@ impl Policy {
             && !situation.is_gathered
             && self.is_contested(page)
             && !self.grains.are_far()
+            && !self.grains.may_use_chunks()
             && self.uses(Heuristic::Splitting)
             && self.switches.lines != LineUse::Never
     }

@@ -1,8 +1,8 @@
 //! Noticing, within some hundreds of misses, that programs have begun to use a table at random.
 //!
 //! [Renting](crate::Renting) waits until the cache has filled and thrashed, which takes seconds here and hours on a server. But
-//! misses that come thick and fast, and each in another region, already show how large the table is. So do pages that other
-//! nodes keep taking away, if they are many.
+//! misses that come thick and fast, and each in another region, already show how large the table is. Pages that other nodes
+//! keep taking away show that it is shared. They may be few, since threads that fight for a table's locks seldom get to the table.
 
 use rustc_hash::FxHashSet;
 use spanvm_sync::Mutex;
@@ -14,8 +14,10 @@ const ROUND_MISSES: usize = 256;
 /// A round is *dense* if programs ran fewer instructions than this for each miss. No one stretch counts for more than a few times that.
 const DENSE_INSTRUCTIONS: u64 = 100_000;
 const LONGEST_STRETCH_INSTRUCTIONS: u64 = 4 * DENSE_INSTRUCTIONS;
-/// It is *spread* over some regions or pages if it has no more misses than this for each.
-const MOST_MISSES_EACH: usize = 4;
+/// It is *scattered* if it has no more misses than this for each region.
+const MOST_MISSES_PER_REGION: usize = 4;
+/// It is a *fight* if half of its misses are of pages that were taken, and those are so many. One lock is better delegated to.
+const LEAST_TAKEN_PAGES: usize = 4;
 /// A table is *vast* if it is so many times as large as the cache, which may hold it compressed.
 const VAST_CACHES: usize = 4;
 
@@ -31,14 +33,14 @@ pub(crate) struct Scatter {
 pub(crate) enum Finding {
     /// They use so many pages at least, which no node can hold.
     Vast(usize),
-    /// They fight with other nodes for many.
+    /// They fight with other nodes for several.
     Shared,
 }
 
 #[derive(Default)]
 struct Evidence {
     round: Round,
-    /// Those of all the rounds in a row that were dense, and spread over regions.
+    /// Those of all the rounds in a row that were dense and scattered.
     regions: FxHashSet<usize>,
 }
 
@@ -47,6 +49,7 @@ struct Round {
     misses: usize,
     instructions: u64,
     regions: FxHashSet<usize>,
+    taken_misses: usize,
     taken_pages: FxHashSet<PageNumber>,
 }
 
@@ -61,14 +64,14 @@ impl Scatter {
         round.misses += 1;
         round.instructions += instructions.min(LONGEST_STRETCH_INSTRUCTIONS);
         round.regions.insert(page.index() / REGION_PAGES);
+        round.taken_misses += usize::from(was_taken);
         round.taken_pages.extend(was_taken.then_some(page));
         if round.misses < ROUND_MISSES {
             return None;
         }
         let round = std::mem::take(round);
         let is_dense = round.instructions < DENSE_INSTRUCTIONS * ROUND_MISSES as u64;
-        let is_spread_over = |count: usize| is_dense && count * MOST_MISSES_EACH >= ROUND_MISSES;
-        if is_spread_over(round.regions.len()) {
+        if is_dense && round.regions.len() * MOST_MISSES_PER_REGION >= ROUND_MISSES {
             regions.extend(round.regions);
         } else {
             *regions = FxHashSet::default();
@@ -76,6 +79,7 @@ impl Scatter {
         if regions.len() * REGION_PAGES >= VAST_CACHES * self.cache_pages.max(1) {
             return Some(Finding::Vast(std::mem::take(regions).len() * REGION_PAGES));
         }
-        is_spread_over(round.taken_pages.len()).then_some(Finding::Shared)
+        let is_fight = round.taken_misses >= ROUND_MISSES / 2 && round.taken_pages.len() >= LEAST_TAKEN_PAGES;
+        (is_dense && is_fight).then_some(Finding::Shared)
     }
 }

@@ -33,7 +33,7 @@ fn a_table_that_may_fit_a_sweep_and_rare_misses_do_not() {
 }
 
 #[test]
-fn a_fight_for_many_pages_starts_it_and_one_for_a_few_does_not() {
-    assert_eq!(misses_before_renting(500, true, at_random_among(500)), Some(256));
-    assert_eq!(misses_before_renting(500, true, at_random_among(10)), None);
+fn a_fight_for_several_pages_starts_it_and_one_for_a_lock_does_not() {
+    assert_eq!(misses_before_renting(500, true, at_random_among(10)), Some(256));
+    assert_eq!(misses_before_renting(500, true, at_random_among(2)), None);
 }
