@@ -84,6 +84,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | | |
 |---|---|
 | [baseline](baseline.md) | The first version that ran them on many nodes. |
+| [where-the-time-goes](where-the-time-goes.md) | The main job phase by phase, at full size and on one machine, beside its limits. |
 | [early-figures](early-figures.md) | What the first release measured. |
 | [slow-links](slow-links.md) | Why Linux all but stopped on a 3 ms link. |
 | [gathering](gathering.md) | Moving every vCPU to one node. |
