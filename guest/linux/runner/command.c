@@ -326,8 +326,8 @@ int finish_command(const struct request *request, bool keeps_files) {
 }
 
 // Waits until all output is on its way, which takes as long as its reader on the host likes.
-// Its ends are told after the results, since only those records are kept for a client whose folder is old.
-void finish_output(void) {
+// Its ends are told after the results, since only those records are kept for a client whose folder is old. Returns the bytes of stdout.
+uint64_t finish_output(void) {
     for (struct pump *pump = outputs; pump < outputs + 2; pump++) {
         pthread_join(pump->thread, NULL);
         const char *last = pump->port == PORT_STDERR ? complaint : "";
@@ -335,4 +335,5 @@ void finish_output(void) {
             fail("pass on", "the output");
         send_record((struct header){.kind = END, .mode = pump->port, .number = pump->sent_bytes + strlen(last)}, "", "");
     }
+    return outputs[0].sent_bytes;
 }

@@ -85,6 +85,17 @@ void sync_data_disks(void) {
     }
 }
 
+// The bytes that have been written to `--disk` since the boot.
+uint64_t count_data_disk_writes(void) {
+    uintmax_t sectors = 0;
+    FILE *counts = fopen("/sys/block/vdb/stat", "re");
+    if (counts && fscanf(counts, "%*u %*u %*u %*u %*u %*u %ju", &sectors) != 1)
+        sectors = 0;
+    if (counts)
+        fclose(counts);
+    return 512 * sectors;
+}
+
 // Whether the disks have had requests under way for a second, and have finished none. They do so while a lost node is repaired.
 bool are_disks_held_up(struct disk_watch *watch) {
     uint64_t finished = 0, under_way = 0;

@@ -80,10 +80,8 @@ static void hand_over(bool wants_results, int status) {
     if (has_unsent_results || status != 0 || was_command_stopped())
         sync();
     enter_stage(ENDED);
-    if (wants_results && !send_results() && status == 0 && has_changed_files()) {
-        has_unsent_results = true;
-        sync();
-    }
+    if (wants_results)
+        send_results();
     if (has_unsent_results)
         send_record((struct header){.kind = UNSENT}, "", "");
 }
@@ -108,8 +106,7 @@ static void run_job(void) {
     bool has_data_disks = find_data_disks();
     make_results_folder();
     begin_marking_covered();
-    if (request.wants_results)
-        begin_noting_changes();
+    begin_tally();
 
     send_record((struct header){.kind = START}, "", "");
     enter_stage(RUNNING);
@@ -122,7 +119,10 @@ static void run_job(void) {
     adopt_commands_mounts();
     mark_covered();
     hand_over(request.wants_results, status);
-    finish_output();
+    bool has_left_files = status == 0 && has_changed_files();
+    uint64_t stdout_bytes = finish_output();
+    if (has_left_files)
+        send_tally(stdout_bytes);
     send_record((struct header){.kind = EXIT, .mode = status, .number = end_counting_input()}, "", "");
     pthread_join(obeying, NULL);
     power_off();

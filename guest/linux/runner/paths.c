@@ -25,3 +25,12 @@ const char *path_below(const char *folder, const char *path) {
 int is_child(const struct dirent *entry) {
     return strcmp(entry->d_name, ".") != 0 && strcmp(entry->d_name, "..") != 0;
 }
+
+// The caller frees it.
+char *join(const char *folder, const char *name) {
+    char *path;
+    bool needs_slash = *folder && *name && strcmp(folder, "/") != 0;
+    if (asprintf(&path, "%s%s%s", folder, needs_slash ? "/" : "", name) < 0)
+        fail("hold", name);
+    return path;
+}

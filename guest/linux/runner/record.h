@@ -31,6 +31,7 @@ enum kind {
     UNREADABLE,
     CLOCK,
     LEFT_OUT,
+    TALLY,
 };
 
 // What a share's mount point has beneath its mount, so that a kept disk tells it from a file or folder of the job's.

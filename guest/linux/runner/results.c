@@ -7,7 +7,6 @@
 #include <dirent.h>
 #include <errno.h>
 #include <fcntl.h>
-#include <fnmatch.h>
 #include <linux/magic.h>
 #include <linux/openat2.h>
 #include <stdio.h>
@@ -17,7 +16,6 @@
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/syscall.h>
-#include <sys/sysmacros.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -34,8 +32,6 @@ struct folder {
     bool is_copy;  // whether a link has led to it, or to a folder above it
 };
 
-static bool has_sent_work;  // whether a file that the job wrote has been sent, and was not empty
-static struct timespec staged_at;
 // Where shares show the host's folder that takes the files, as an argz vector.
 static char *landings;
 static size_t landings_bytes;
@@ -74,6 +70,15 @@ static uint64_t read_file(FILE *file, const char *path, size_t *bytes, const cha
     return digest | 1;
 }
 
+// Zero if it cannot be opened.
+uint64_t digest_file(const char *path) {
+    FILE *file = fopen(path, "re");
+    uint64_t digest = file ? read_file(file, path, &(size_t){SIZE_MAX}, NULL) : 0;
+    if (file)
+        fclose(file);
+    return digest;
+}
+
 static bool is_made_as_it_is_read(FILE *file) {
     struct statfs system;
     return fstatfs(fileno(file), &system) == 0 && (system.f_type == PROC_SUPER_MAGIC || system.f_type == SYSFS_MAGIC);
@@ -94,7 +99,8 @@ static void send_file(const char *path, const char *name, const struct stat *sta
         if (getpid() == 1 || is_made_as_it_is_read(file) || read_file(file, path, &bytes, NULL) == digest) {
             fclose(file);
             send_close(name, status, digest);
-            has_sent_work |= status->st_size > 0 && is_earlier(staged_at, status->st_ctim);
+            if (getpid() == 1)
+                tally_sent_file(name, status, digest);
             return;
         }
     }
@@ -102,15 +108,6 @@ static void send_file(const char *path, const char *name, const struct stat *sta
     send_record((struct header){.kind = REGULAR_FILE}, name, "");  // This empties the host's draft.
     if (restless_count++ == 0 && !(restless = strdup(path)))
         fail("hold", path);
-}
-
-// The caller frees it.
-static char *join(const char *folder, const char *name) {
-    char *path;
-    bool needs_slash = *folder && *name && strcmp(folder, "/") != 0;
-    if (asprintf(&path, "%s%s%s", folder, needs_slash ? "/" : "", name) < 0)
-        fail("hold", name);
-    return path;
 }
 
 // Takes the record's data.
@@ -265,14 +262,13 @@ void make_results_folder(void) {
         fail("create", RESULTS);
 }
 
-// A command may have removed /job/out, or put a link or a single file in its place. Says whether any bytes that the job wrote were sent.
-bool send_results(void) {
+// A command may have removed /job/out, or put a link or a single file in its place.
+void send_results(void) {
     char target[MAX_NAME_BYTES + 1] = "";
     if (!is_in_doubt(RESULTS) && (access(RESULTS, F_OK) == 0 || errno != ENOENT))
         send_tree(RESULTS);
     else if (readlink(RESULTS, target, MAX_NAME_BYTES) > 0)
         send_left_out(basename(RESULTS), target);
-    return has_sent_work;
 }
 
 // True for anything at /job/out but an empty folder.
@@ -286,56 +282,4 @@ bool has_results(void) {
     bool is_empty = errno == 0 && entries <= 2;  // "." and ".."
     closedir(folder);
     return !is_empty;
-}
-
-// Files get their times from a clock that moves in ticks. After this, that clock is past the time of every input.
-void begin_noting_changes(void) {
-    struct timespec tick;
-    clock_gettime(CLOCK_REALTIME, &staged_at);
-    while (clock_gettime(CLOCK_REALTIME_COARSE, &tick) == 0 && !is_earlier(staged_at, tick))
-        usleep(1000);
-}
-
-// The results, and what spanvm unpacks or notes for a job.
-static bool holds_no_other_work(const char *path) {
-    return strcmp(path, RESULTS) == 0 || strcmp(path, EMULATOR) == 0 || strcmp(path, ENTERED) == 0 ||
-           strcmp(path, CONTAINERS "/readers") == 0 || fnmatch(CONTAINERS "/*/image", path, FNM_PATHNAME) == 0;
-}
-
-// The emulator's files are linked into their places.
-static bool is_emulators(const char *path, uint64_t inode) {
-    struct stat unpacked;
-    char *twin = join(EMULATOR "/whole", path + 1);
-    bool is_same = lstat(twin, &unpacked) == 0 && unpacked.st_ino == inode;
-    free(twin);
-    return is_same;
-}
-
-// Only the job's files on `device` count, and none among the results. One that cannot be looked at may have changed.
-static bool has_changed(const char *path, dev_t device) {
-    struct statx file;
-    if (statx(AT_FDCWD, path, AT_SYMLINK_NOFOLLOW | AT_STATX_DONT_SYNC, STATX_TYPE | STATX_CTIME, &file) != 0)
-        return true;
-    if (makedev(file.stx_dev_major, file.stx_dev_minor) != device || holds_no_other_work(path))
-        return false;
-    if (!S_ISDIR(file.stx_mode))
-        return S_ISREG(file.stx_mode) && is_earlier(staged_at, (struct timespec){file.stx_ctime.tv_sec, file.stx_ctime.tv_nsec}) &&
-               !is_emulators(path, file.stx_ino);
-    struct dirent **children = NULL;
-    int count = scandir(path, &children, is_child, alphasort);  // So /job comes before /usr.
-    bool is_changed = count < 0;
-    for (int i = 0; i < count; i++) {
-        char *child = join(path, children[i]->d_name);
-        is_changed = is_changed || has_changed(child, device);
-        free(child);
-        free(children[i]);
-    }
-    free(children);
-    return is_changed;
-}
-
-// Whether the job has made or changed a file anywhere else on the root disk.
-bool has_changed_files(void) {
-    struct stat root;
-    return stat("/", &root) != 0 || has_changed("/", root.st_dev);
 }

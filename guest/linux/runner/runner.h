@@ -7,6 +7,7 @@
 #include <dirent.h>
 #include <stdbool.h>
 #include <stdio.h>
+#include <sys/stat.h>
 #include <sys/types.h>
 #include <time.h>
 
@@ -77,6 +78,7 @@ _Noreturn void fail(const char *action, const char *subject);
 void make_parents(const char *path);
 const char *path_below(const char *folder, const char *path);
 int is_child(const struct dirent *entry);
+char *join(const char *folder, const char *name);
 
 // clock.c
 bool advance_date(struct timespec least);
@@ -91,14 +93,20 @@ void receive_entry(struct record record);
 void note_landings(struct record *record);
 void send_tree(const char *path);
 void make_results_folder(void);
-bool send_results(void);
+uint64_t digest_file(const char *path);
+void send_results(void);
 bool has_results(void);
-void begin_noting_changes(void);
+
+// tally.c
+void begin_tally(void);
+void tally_sent_file(const char *name, const struct stat *file, uint64_t digest);
 bool has_changed_files(void);
+void send_tally(uint64_t stdout_bytes);
 
 // disks.c
 bool find_data_disks(void);
 void sync_data_disks(void);
+uint64_t count_data_disk_writes(void);
 bool are_disks_held_up(struct disk_watch *watch);
 
 // shares.c
@@ -138,7 +146,7 @@ bool was_command_stopped(void);
 bool is_output_open(void);
 bool is_output_held_up(void);
 int finish_command(const struct request *request, bool keeps_files);
-void finish_output(void);
+uint64_t finish_output(void);
 
 // foreign.c
 void hand_over_foreign_programs(void);

@@ -16,7 +16,7 @@ use spanvm_board::Halt;
 use spanvm_control::SHUTDOWN_SKEW;
 use spanvm_control::folder::Lock;
 use spanvm_forward::{ForwardError, Forwarder};
-use spanvm_job::{Job, Shortfall};
+use spanvm_job::{Job, Outlets, Shortfall, Verdict};
 use spanvm_transport::VERSION;
 
 use crate::backup::catch_up;
@@ -41,7 +41,7 @@ use crate::watch::events::{self, Event};
 use crate::watch::progress::Painter;
 use crate::watch::summary;
 use crate::{Error, StateFolder, Subject, detach, ending, kernel_log, outlet};
-use crate::{reach, say, status, suspend, window};
+use crate::{reach, remains, say, status, suspend, window};
 
 /// How often the client looks whether its local nodes still exist.
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
@@ -303,14 +303,18 @@ impl Client {
         streams.tell_remarks();
         streams.give_back_stdin().unwrap_or_else(say);
         let shortfall = streams.shortfall().inspect(|shortfall| say(shortfall));
+        let outlets = Outlets { has_out: streams.has_out(), has_other: run.disk.is_some() };
+        let verdict = remains::judge(&self.state, outlets);
         let summary = summary::give(&self.state, run);
         let has_gap = crate::streams::tell_of_unread(|name| crate::streams::outlet_record(&self.state, name));
         // Whoever attaches to a detached job learns only what is on record.
-        let status = if (summary.is_err() || has_gap) && status == 0 { ending::OWN_ERROR } else { status };
-        if run.has_job && status == 0 && shortfall.is_none() {
+        let has_failed = summary.is_err() || has_gap || verdict == Verdict::Fail;
+        let status = if has_failed && status == 0 { ending::OWN_ERROR } else { status };
+        let is_kept_unsynced = shortfall == Some(Shortfall::Undelivered) || verdict != Verdict::Free;
+        if run.has_job && status == 0 && shortfall.is_none() && verdict == Verdict::Free {
             // If this cannot be saved, the root disk is kept although it need not be.
             let _ = self.state.set_holds_results(false);
-        } else if run.has_job && (status != reported || shortfall == Some(Shortfall::Undelivered)) {
+        } else if run.has_job && (status != reported || is_kept_unsynced) {
             self.wait_for_power_off(run, streams);
         }
         ending::end(&self.state, &mut self.nodes, status, Grounds::Proof).and(summary).map(|()| status)

@@ -6,7 +6,7 @@
 use std::path::Path;
 
 use spanvm_disk::{Export, Recovered, Target};
-use spanvm_job::{Ext4, RESULTS_PATH, Results, salvage};
+use spanvm_job::{Ext4, Job, Outlets, RESULTS_PATH, Results, Verdict, salvage};
 
 use crate::backup::check_is_no_copy;
 use crate::data_disk::claim_disk;
@@ -15,11 +15,35 @@ use crate::local::LocalNodes;
 use crate::state::{Run, Stage};
 use crate::{Error, OWN_ERROR, StateFolder, ending, list, replicas, say};
 
+/// Judges what a job has left on its root disk, and tells the user if that is to be kept. A count that cannot be read may be of work.
+pub(crate) fn judge(state: &StateFolder, outlets: Outlets) -> Verdict {
+    let tally = match Job::tally(&state.streams().join("job")) {
+        Ok(Some(tally)) => tally,
+        Ok(None) => return Verdict::Free,
+        Err(error) => {
+            say(error);
+            return Verdict::Keep;
+        }
+    };
+    let verdict = tally.judge(outlets);
+    match verdict {
+        Verdict::Free => {}
+        Verdict::Keep => say(tally),
+        Verdict::Fail => {
+            say(format_args!("--out has no result, since only {RESULTS_PATH} goes there, and {tally}"))
+        }
+    }
+    verdict
+}
+
 /// How to get at a root disk that was kept.
 pub(crate) fn advice(state: &StateFolder) -> String {
-    let path = state.path().display();
+    let job = state.streams().join("job");
+    let tally = Job::tally(&job).ok().flatten().filter(|_| !Job::has_left_results(&job));
+    let spot = tally.as_ref().and_then(|it| it.likeliest_spot()).unwrap_or(RESULTS_PATH);
+    let (path, spot) = (state.path().display(), shlex::try_quote(spot).unwrap_or_default());
     format!(
-        "the guest's disk is kept: `spanvm cp --state {path} {RESULTS_PATH} DIR` fetches its files, \
+        "the guest's disk is kept: `spanvm cp --state {path} {spot} DIR` fetches its files, \
          and `spanvm rm --state {path}` frees it"
     )
 }

@@ -153,6 +153,10 @@ impl Streams {
         self.job.as_ref().and_then(Job::shortfall)
     }
 
+    pub fn has_out(&self) -> bool {
+        self.job.as_ref().is_some_and(Job::has_out)
+    }
+
     pub fn tell_remarks(&self) {
         self.job.iter().flat_map(Job::take_remarks).for_each(say);
     }

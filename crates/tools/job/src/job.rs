@@ -33,7 +33,9 @@ pub(crate) const REQUEST_FILE: &str = "request";
 pub(crate) const PROGRESS_FILE: &str = "progress";
 const STDIN_FILE: &str = "stdin";
 /// Exists once a result has been left out or renamed, so that no later client takes the job for a success.
-const UNDELIVERED_FILE: &str = "undelivered";
+pub(crate) const UNDELIVERED_FILE: &str = "undelivered";
+/// The guest's count of what has stayed on its root disk, if anything has.
+pub(crate) const TALLY_FILE: &str = "tally";
 /// Half of the least that the guest can hold back, so that it goes on sending during a sync.
 const UNSYNCED_BYTES: u64 = 512 << 10;
 
@@ -91,7 +93,7 @@ impl Job {
         fs::create_dir_all(folder).map_err(JobError::state(folder))?;
         let file = ProgressFile::lock(&folder.join(PROGRESS_FILE))?;
         file.save(&progress)?;
-        for name in [DELIVERED_FILE, UNDELIVERED_FILE] {
+        for name in [DELIVERED_FILE, UNDELIVERED_FILE, TALLY_FILE] {
             if_present(fs::remove_file(folder.join(name))).map_err(JobError::state(folder))?;
         }
         // A spool's length says how much input there has been, so an earlier job's must go.
@@ -327,6 +329,11 @@ impl Job {
         self.progress().has_unsent_results.then_some(unsent)
     }
 
+    /// Whether it has an `--out`.
+    pub fn has_out(&self) -> bool {
+        self.out.is_some()
+    }
+
     /// A note that cannot be looked for may be there.
     fn has_undelivered_results(&self) -> bool {
         self.folder.join(UNDELIVERED_FILE).try_exists().unwrap_or(true)
@@ -454,6 +461,7 @@ impl Job {
                 }
             }
             (Phase::Running, Kind::Unsent, _) => {}
+            (Phase::Running, Kind::Tally, _) => self.write_note(TALLY_FILE, record.data)?,
             (Phase::Running, Kind::End, _) => {
                 let stream = u8::try_from(record.mode).ok().and_then(Stream::from_port);
                 ends[stream.ok_or(JobError::Protocol("the end of an unknown stream"))?.index()] =

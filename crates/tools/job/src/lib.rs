@@ -35,6 +35,7 @@ mod siphon;
 mod spool_sums;
 mod stdin;
 mod stream;
+mod tally;
 
 pub use error::JobError;
 pub use ext4::{Ext4, Inode, InodeKind, RootDiskRoom};
@@ -50,6 +51,7 @@ pub use salvage::salvage;
 pub use setup::Setup;
 pub use siphon::{SiphonError, Unreadable, read_input, read_input_at, siphon, wait_for_turn_at_terminal};
 pub use stream::Stream;
+pub use tally::{Outlets, Tally, Verdict};
 
 /// The exit status for spanvm's own errors.
 pub const OWN_ERROR: u8 = 125;

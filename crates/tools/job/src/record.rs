@@ -68,8 +68,8 @@ pub enum Kind {
     Failure,
     /// In: give the command the signal `mode`, and kill it if it outlasts its grace. Unless `number` is 0, first close its pipe to that port.
     Signal,
-    /// Out: `/job/out` was not asked for and is not empty, or was asked for and has none of the files that the job has
-    /// made. The root disk is synced.
+    /// Out: `/job/out` was not asked for and is not empty. From a runner of format 3 or older, also: it was asked for, and has
+    /// none of the files that the job has made. The root disk is synced.
     Unsent,
     /// In: `data` is `NAME=VALUE`, for the command's environment.
     Variable,
@@ -90,6 +90,8 @@ pub enum Kind {
     Clock,
     /// Out: the link `name` is not sent, since its target `data` leads to nothing that can be.
     LeftOut,
+    /// Out: the command has succeeded, and some of its files stay on the root disk. `data` is a [`Tally`](crate::Tally).
+    Tally,
 }
 
 /// A hash of a file that is cheap for the guest. It finds accidents, and is never zero, which stands for none.
@@ -130,7 +132,7 @@ impl JobStage {
 
 impl Kind {
     /// Every kind.
-    pub const ALL: [Self; 22] = [
+    pub const ALL: [Self; 23] = [
         Self::Ready,
         Self::Argument,
         Self::Folder,
@@ -153,6 +155,7 @@ impl Kind {
         Self::Unreadable,
         Self::Clock,
         Self::LeftOut,
+        Self::Tally,
     ];
 }
 

@@ -1,19 +1,31 @@
 //! Looking at a job's folder without becoming its client, which would make its `--out` folder.
 
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use serde::de::DeserializeOwned;
 
-use crate::Job;
-use crate::job::{PROGRESS_FILE, REQUEST_FILE};
+use crate::job::{PROGRESS_FILE, REQUEST_FILE, TALLY_FILE, UNDELIVERED_FILE};
 use crate::progress::Progress;
 use crate::request::SavedRequest;
+use crate::{Job, JobError, Tally, if_present};
 
 impl Job {
     /// Whether the guest is known to have synced its root disk after the command. It does before it tells of results that it keeps.
     pub fn has_synced_root_disk(folder: &Path) -> bool {
         read::<Progress>(&folder.join(PROGRESS_FILE)).is_some_and(|progress| progress.has_unsent_results)
+    }
+
+    /// Whether some of `/job/out` is known not to have reached the host.
+    pub fn has_left_results(folder: &Path) -> bool {
+        Self::has_synced_root_disk(folder) || folder.join(UNDELIVERED_FILE).exists()
+    }
+
+    /// What has stayed on its root disk, if it has succeeded and anything has.
+    pub fn tally(folder: &Path) -> Result<Option<Tally>, JobError> {
+        let path = folder.join(TALLY_FILE);
+        let decode = |bytes: Vec<u8>| Tally::decode(&bytes).ok_or(io::ErrorKind::InvalidData.into());
+        if_present(fs::read(&path).and_then(decode)).map_err(JobError::state(&path))
     }
 
     /// Where its results go, if anywhere, and if its request can be read.

@@ -103,7 +103,7 @@ fn result_at_the_containers_top_is_kept_with_the_disk() {
     for (mut command, root) in
         [(run_in(&sandbox, "box --out result", job), "/container"), (shared, "/run/containers")]
     {
-        let finished = succeed(&sandbox, &mut command);
+        let finished = exits(&sandbox, &mut command, 125);
         assert!(finished.stderr.contains("disk is kept"), "{finished}");
         // The container's links are left out.
         exits(&sandbox, sandbox.spanvm("cp").args([root, "rescued"]), 125);

@@ -48,16 +48,16 @@ fn result_that_is_left_out_or_renamed_fails_the_run_and_its_disk_is_kept_whole()
 
 #[test]
 fn disk_is_kept_after_a_failure_or_if_the_files_are_beside_the_results() {
-    for (flags, path, status) in [
-        ("", "/job/k55", 3),
-        ("--out result", "/job/contigs", 0),
-        ("--out result", "/tmp/contigs", 0),
-        ("--out result --in draft", "/job/draft", 0),
+    for (flags, path, own_status, status) in [
+        ("", "/job/k55", 3, 3),
+        ("--out result", "/job/contigs", 0, 125),
+        ("--out result", "/tmp/contigs", 0, 0),
+        ("--out result --in draft", "/job/draft", 0, 125),
     ] {
         let sandbox = Sandbox::new();
         fs::write(sandbox.path("draft"), "").unwrap();
         let job = format!(
-            "mkdir out/hollow; echo whole >{path}; mkdir links; ln -s {path} links/it; exit {status}"
+            "mkdir out/hollow; echo whole >{path}; mkdir links; ln -s {path} links/it; exit {own_status}"
         );
         let finished = exits(&sandbox, &mut script(&sandbox, flags, &job), status);
         assert!(finished.stderr.contains("disk is kept"), "{finished}");
