@@ -6,6 +6,7 @@
 mod bank;
 mod compressed;
 mod compressed_cache;
+mod far_frames;
 mod frame;
 mod frame_table;
 mod heap;
@@ -19,6 +20,7 @@ mod table;
 
 pub use compressed::{Compressed, Compressor};
 pub use compressed_cache::CompressedCache;
+pub use far_frames::FarFrames;
 pub use frame::{Frame, LineFrame, prefetch};
 pub use frame_table::{FrameTable, FrameTableShape, OutOfReach};
 pub use heap::{return_free_pages, return_large_blocks};

@@ -15,11 +15,12 @@
 //!
 //! A commit belongs to the epoch in which it was decided. A new view drops every hold.
 
+mod holds;
 mod home;
-mod prepared;
+pub mod plain;
 mod proposal;
 
-pub use home::{FarPage, Home, Request, Ticket, Vote};
+pub use home::{FarPage, FarPages, Home, Request, Ticket, Vote};
 pub use proposal::{Change, Counter, Proposal, Slack};
 
 /// The content of a line.

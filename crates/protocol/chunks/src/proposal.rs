@@ -3,47 +3,61 @@
 //! A word that ends as it began is only read, which elides a lock. A word that was only added to is a [`Counter`], and
 //! chunks that add to the same one do not conflict.
 
+use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
 use spanvm_planted::planted;
-use spanvm_units::{Footprint, LINE_WORDS, LineNumber, WORD_BYTES, Words};
+use spanvm_units::{Access, Footprint, LINE_BYTES, LineNumber, PAGE_LINES, PageNumber, Words};
 
 use crate::LineWords;
+use crate::holds::Hold;
 
 /// A chunk's changes at one home. Each line is in it once.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Proposal {
+    #[serde(with = "crate::plain")]
     lines: Vec<Entry>,
-    /// For each line, the words that were read, and then those that are stored.
-    #[serde(with = "serde_bytes")]
-    values: Vec<u8>,
-    counters: Vec<Counter>,
+    /// For each line, the words that were read, then those that are stored, and then what is added to others.
+    #[serde(with = "crate::plain")]
+    values: Vec<u32>,
+    /// In the order of their lines.
+    bounds: Vec<Bound>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// The masks are those of a [`Hold`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Pod, Zeroable, Deserialize)]
+#[repr(C)]
 struct Entry {
-    line: LineNumber,
-    read: Words,
-    stored: Words,
-    counters: u8,
+    page: u32,
+    first_value: u32,
+    read: u16,
+    stored: u16,
+    counted: u16,
+    added: u16,
+    wide: u16,
+    line_in_page: u8,
+    bounds: u8,
+}
+
+/// What a chunk has assumed of a counter that it looked at.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Bound {
+    /// The position of its line in the proposal.
+    position: u32,
+    words: Words,
+    seen: u64,
+    slack: Slack,
 }
 
 /// One line of a [`Proposal`].
 #[derive(Clone, Copy, Debug)]
 pub struct Change<'a> {
-    /// The line.
-    pub line: LineNumber,
-    /// The words that must be as they were seen.
-    pub read: Words,
-    /// The words that get new values.
-    pub stored: Words,
-    /// They have none of those words.
-    pub counters: &'a [Counter],
-    seen: &'a [[u8; WORD_BYTES]],
-    new: &'a [[u8; WORD_BYTES]],
+    proposal: &'a Proposal,
+    entry: &'a Entry,
+    position: u32,
 }
 
 /// An aligned integer of one or two words, whose exact value made no difference to a chunk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Counter {
     /// Where it is in its line.
     pub words: Words,
@@ -57,8 +71,14 @@ pub struct Counter {
 pub type Slack = (i64, i64);
 
 impl Proposal {
+    /// An empty one, with room for about so many lines.
+    pub fn with_capacity(lines: usize) -> Self {
+        Self { lines: Vec::with_capacity(lines), values: Vec::with_capacity(4 * lines), bounds: Vec::new() }
+    }
+
     /// Adds a line that a chunk has used, as it was `seen` and as it is `now`. `slack_of` says what the chunk has assumed
     /// of a counter, if anything.
+    #[inline]
     pub fn push(
         &mut self,
         line: LineNumber,
@@ -68,88 +88,167 @@ impl Proposal {
     ) {
         let mixed = (narrow | wide) & (read | stored) | narrow & wide;
         let exact = mixed | mixed.whole_pairs() & wide;
-        let read = read | exact;
-        let stored = (stored | exact) - (read - Words::differing(seen, now));
-        read.positions().for_each(|word| self.values.extend_from_slice(&seen[word].to_le_bytes()));
-        stored.positions().for_each(|word| self.values.extend_from_slice(&now[word].to_le_bytes()));
+        let (read, stored) = (read | exact, stored | exact);
+        let stored = if stored.is_empty() { stored } else { stored - (read - Words::differing(seen, now)) };
+        let (first_value, first_bound) = (self.values.len() as u32, self.bounds.len());
+        read.positions().for_each(|word| self.values.push(seen[word]));
+        stored.positions().for_each(|word| self.values.push(now[word]));
 
-        let before = self.counters.len();
-        let narrow = (narrow - exact).positions().map(Words::single);
-        let wide = (wide - exact).positions().step_by(2).map(|word| Words::single(word).whole_pairs());
-        self.counters.extend(narrow.chain(wide).map(|words| {
+        let (counted, wide, mut added) = ((narrow | wide) - exact, wide - exact, Words::NONE);
+        for words in integers(counted, wide) {
             let [seen, now] = [seen, now].map(|line| value_of(words, line));
-            Counter { words, addend: distance(words, seen, now), bound: slack_of(words).map(|it| (seen, it)) }
-        }));
-        self.lines.push(Entry { line, read, stored, counters: (self.counters.len() - before) as u8 });
+            if seen != now {
+                added = added | words;
+                self.values
+                    .extend(words.positions().zip(halves(now.wrapping_sub(seen))).map(|(_, half)| half));
+            }
+            let position = self.lines.len() as u32;
+            self.bounds.extend(slack_of(words).map(|slack| Bound { position, words, seen, slack }));
+        }
+        self.lines.push(Entry {
+            page: line.page().0,
+            first_value,
+            read: read.0,
+            stored: stored.0,
+            counted: counted.0,
+            added: added.0,
+            wide: wide.0,
+            line_in_page: (line.offset() / LINE_BYTES) as u8,
+            bounds: (self.bounds.len() - first_bound) as u8,
+        });
     }
 
     /// Whether its parts agree. One that a peer has sent must pass this before anything else is done with it.
     pub fn is_well_formed(&self) -> bool {
-        let sum = |count: fn(&Entry) -> usize| self.lines.iter().map(count).sum::<usize>();
-        let is_integer = |words: Words| words.len() == 1 || words.len() == 2 && words == words.whole_pairs();
-        sum(|entry| entry.read.len() + entry.stored.len()) * WORD_BYTES == self.values.len()
-            && sum(|entry| entry.counters.into()) == self.counters.len()
-            && self.counters.iter().all(|counter| is_integer(counter.words))
+        let (mut values, mut bounds) = (0, &self.bounds[..]);
+        let are_lines_sound = self.changes().all(|change @ Change { entry, position, .. }| {
+            let Hold { read, stored, counted, added, wide } = change.hold();
+            let is_counter =
+                |it: &Bound| it.position == position && integers(counted, wide).any(|of| of == it.words);
+            let first_value = values;
+            values += (u64::from(read.0) | u64::from(stored.0) << 16 | u64::from(added.0) << 32).count_ones()
+                as usize;
+            first_value == entry.first_value as usize
+                && usize::from(entry.line_in_page) < PAGE_LINES
+                && (counted & (read | stored)).is_empty()
+                && counted.contains(added | wide.whole_pairs())
+                && (wide, added & wide) == (wide.whole_pairs(), (added & wide).whole_pairs())
+                && bounds.split_off(..entry.bounds.into()).is_some_and(|own| own.iter().all(is_counter))
+        });
+        are_lines_sound && values == self.values.len() && bounds.is_empty()
     }
 
     /// The numbers of its lines.
-    pub fn lines(&self) -> impl ExactSizeIterator<Item = LineNumber> {
-        self.lines.iter().map(|entry| entry.line)
+    pub fn lines(&self) -> impl ExactSizeIterator<Item = LineNumber> + Clone {
+        self.changes().map(Change::line)
     }
 
-    /// What it does to one of them.
-    pub fn change_of(&self, line: LineNumber) -> Option<Change<'_>> {
-        self.changes().nth(self.lines().position(|it| it == line)?)
+    /// What it does to each.
+    #[inline]
+    pub fn changes(&self) -> impl ExactSizeIterator<Item = Change<'_>> + Clone {
+        (0..self.lines.len() as u32).map(|position| self.change_at(position))
+    }
+
+    /// What it does to the line at a position.
+    #[inline]
+    pub fn change_at(&self, position: u32) -> Change<'_> {
+        Change { proposal: self, entry: &self.lines[position as usize], position }
     }
 
     /// Whether its holds keep others from changing what a later one reads, and from using what that stores.
     pub fn covers(&self, later: &Self) -> bool {
         later.changes().all(|change| {
-            let held = self.change_of(change.line).map(|held| (held.read | held.stored, held.stored));
-            held.is_some_and(|(readable, writable)| {
-                (readable.contains(change.read) || planted("unheld-read")) && writable.contains(change.stored)
-            }) && change.counters.iter().all(|counter| counter.addend == 0 && counter.bound.is_none())
-        })
-    }
-
-    /// What it does to each.
-    #[inline]
-    pub fn changes(&self) -> impl Iterator<Item = Change<'_>> {
-        let (mut values, mut counters) = (self.values.as_chunks().0, &self.counters[..]);
-        self.lines.iter().map_while(move |&Entry { line, read, stored, counters: count }| {
-            let (seen, new) = (values.split_off(..read.len())?, values.split_off(..stored.len())?);
-            Some(Change { line, read, stored, seen, new, counters: counters.split_off(..count.into())? })
+            let (held, new) = (self.changes().find(|it| it.line() == change.line()), change.hold());
+            held.map(Change::hold).is_some_and(|Hold { read, stored, .. }| {
+                ((read | stored).contains(new.read) || planted("unheld-read")) && stored.contains(new.stored)
+            }) && new.added.is_empty()
+                && !change.has_bounds()
         })
     }
 }
 
-impl Change<'_> {
-    /// The words of the counters that it changes.
+impl<'a> Change<'a> {
+    /// The line.
     #[inline]
-    pub fn added(&self) -> Words {
-        self.counters.iter().filter(|it| it.addend != 0).fold(Words::NONE, |words, it| words | it.words)
+    pub fn line(self) -> LineNumber {
+        LineNumber(u64::from(self.entry.page) * PAGE_LINES as u64 + u64::from(self.entry.line_in_page))
+    }
+
+    /// The page of the line.
+    #[inline]
+    pub fn page(self) -> PageNumber {
+        PageNumber(self.entry.page)
+    }
+
+    /// Where it is in its proposal.
+    pub fn position(self) -> u32 {
+        self.position
     }
 
     /// Whether it changes its line.
     #[inline]
-    pub fn writes(&self) -> bool {
-        !(self.stored | self.added()).is_empty()
+    pub fn writes(self) -> bool {
+        self.entry.stored | self.entry.added != 0
+    }
+
+    /// What it needs of its page.
+    #[inline]
+    pub fn access(self) -> Access {
+        if self.writes() { Access::Write } else { Access::Read }
     }
 
     /// Whether the chunk would have done the same on a line with this content.
     #[inline]
-    pub fn holds_for(&self, line: &LineWords) -> bool {
-        self.read.positions().zip(self.seen).all(|(word, &seen)| line[word] == u32::from_le_bytes(seen))
-            && self.counters.iter().all(|counter| counter.allows(line, (0, 0)))
+    pub fn holds_for(self, line: &LineWords) -> bool {
+        Words(self.entry.read).positions().zip(self.values()).all(|(word, &seen)| line[word] == seen)
+            && (!self.has_bounds() || self.counters().all(|counter| counter.allows(line, (0, 0))))
     }
 
     /// Makes its stores and additions.
-    pub fn apply(&self, line: &mut LineWords) {
-        self.stored.positions().zip(self.new).for_each(|(word, &new)| line[word] = u32::from_le_bytes(new));
-        for &Counter { words, addend, .. } in self.counters {
-            let sum = value_of(words, line).wrapping_add_signed(addend);
-            words.positions().zip([sum, sum >> u32::BITS]).for_each(|(word, half)| line[word] = half as u32);
+    #[inline]
+    pub fn apply(self, line: &mut LineWords) {
+        let Hold { read, stored, added, wide, .. } = self.hold();
+        let mut values = self.values()[read.len()..].iter();
+        stored.positions().zip(&mut values).for_each(|(word, &new)| line[word] = new);
+        for words in integers(added, wide) {
+            let sum = value_of(words, line).wrapping_add(take_addend(words, &mut values));
+            words.positions().zip(halves(sum)).for_each(|(word, half)| line[word] = half);
         }
+    }
+
+    /// Its counters, which have none of the words that it reads or stores.
+    pub fn counters(self) -> impl Iterator<Item = Counter> + 'a {
+        let Hold { read, stored, counted, added, wide } = self.hold();
+        let mut values = self.values()[read.len() + stored.len()..].iter();
+        let first_bound = self.proposal.bounds.partition_point(|bound| bound.position < self.position);
+        let bounds = &self.proposal.bounds[first_bound..][..self.entry.bounds.into()];
+        integers(counted, wide).map(move |words| Counter {
+            words,
+            addend: if added.contains(words) {
+                distance(words, 0, take_addend(words, &mut values))
+            } else {
+                0
+            },
+            bound: bounds.iter().find(|bound| bound.words == words).map(|bound| (bound.seen, bound.slack)),
+        })
+    }
+
+    #[inline]
+    pub(crate) fn has_bounds(self) -> bool {
+        self.entry.bounds > 0
+    }
+
+    #[inline]
+    pub(crate) fn hold(self) -> Hold {
+        let Entry { read, stored, counted, added, wide, .. } = *self.entry;
+        let [read, stored, counted, added, wide] = [read, stored, counted, added, wide].map(Words);
+        Hold { read, stored, counted, added, wide }
+    }
+
+    /// Its own, and those of the lines after it.
+    #[inline]
+    fn values(self) -> &'a [u32] {
+        &self.proposal.values[self.entry.first_value as usize..]
     }
 }
 
@@ -163,8 +262,35 @@ impl Counter {
     }
 }
 
-fn value_of(words: Words, line: &[u32; LINE_WORDS]) -> u64 {
-    words.positions().zip([0, u32::BITS]).map(|(word, shift)| u64::from(line[word]) << shift).sum()
+/// The integers that some words make up, in order. Those that are `wide` go in pairs.
+#[inline]
+fn integers(mut words: Words, wide: Words) -> impl Iterator<Item = Words> {
+    std::iter::from_fn(move || {
+        let first = Words(words.0 & words.0.wrapping_neg());
+        let integer = if wide.contains(first) { first.whole_pairs() } else { first };
+        words = words - integer;
+        (!integer.is_empty()).then_some(integer)
+    })
+}
+
+#[inline]
+fn halves(value: u64) -> [u32; 2] {
+    [value as u32, (value >> u32::BITS) as u32]
+}
+
+#[inline]
+fn join(halves: impl Iterator<Item = u32>) -> u64 {
+    halves.zip([0, u32::BITS]).map(|(half, shift)| u64::from(half) << shift).sum()
+}
+
+#[inline]
+fn value_of(words: Words, line: &LineWords) -> u64 {
+    join(words.positions().map(|word| line[word]))
+}
+
+#[inline]
+fn take_addend<'a>(words: Words, values: &mut impl Iterator<Item = &'a u32>) -> u64 {
+    join(words.positions().zip(values).map(|(_, &half)| half))
 }
 
 /// What must be added to get from one value of a counter to another.

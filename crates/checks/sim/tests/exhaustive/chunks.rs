@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use spanvm_chunks::{FarPage, Home, LineWords, Proposal, Ticket, Vote};
+use spanvm_chunks::{FarPage, FarPages, Home, LineWords, Proposal, Ticket, Vote};
 use spanvm_coherence::{BY_CHUNKS, Directory, HolderId, HomeAction, Need};
 use spanvm_units::{Access, Epoch, Footprint, LineNumber, NodeId, PageNumber, Use, VcpuId, Words};
 
@@ -39,6 +39,9 @@ enum Deed {
 #[derive(Clone, Copy, Debug)]
 struct Content(u32);
 
+#[derive(Clone, Debug)]
+struct OnePage(Option<(Access, Content)>);
+
 #[derive(Clone, Hash)]
 struct State {
     homes: [Site; 2],
@@ -54,7 +57,9 @@ struct State {
 
 #[derive(Clone, Hash)]
 struct Site {
-    far: Printed<Home<Content>>,
+    far: Printed<Home<OnePage>>,
+    /// What each vCPU has prepared, and in which epoch.
+    prepared: [Option<(Epoch, Arc<Proposal>)>; 3],
     directory: Printed<Directory>,
     epoch: Epoch,
     word: u32,
@@ -102,6 +107,18 @@ struct Chunks {
 impl FarPage for Content {
     fn read(self, _: LineNumber) -> LineWords {
         std::array::from_fn(|word| if word == 0 { self.0 } else { 0 })
+    }
+}
+
+impl FarPages for OnePage {
+    type Page = Content;
+
+    fn get(&self, _: PageNumber) -> Option<(Access, Content)> {
+        self.0
+    }
+
+    fn set(&mut self, _: PageNumber, entry: Option<(Access, Content)>) {
+        self.0 = entry;
     }
 }
 
@@ -239,7 +256,8 @@ impl Vcpu {
 impl Site {
     fn new(epoch: Epoch, word: u32) -> Self {
         Self {
-            far: Printed::new(Home::default()),
+            far: Printed::new(Home::new(OnePage(None))),
+            prepared: Default::default(),
             directory: Printed::new(Directory::new(NODE)),
             epoch,
             word,
@@ -259,7 +277,7 @@ impl Site {
         Ok(())
     }
 
-    fn far<R>(&mut self, event: impl FnOnce(&mut Home<Content>) -> R) -> R {
+    fn far<R>(&mut self, event: impl FnOnce(&mut Home<OnePage>) -> R) -> R {
         let mut result = None;
         self.far.change(|far| result = Some(event(far)));
         result.unwrap()
@@ -297,7 +315,7 @@ impl State {
         require(epoch == Epoch(1) || told == run(program, &mut self.at_cut), "a later epoch's value was used")
     }
 
-    /// As `memory/far.rs` in the engine.
+    /// As `memory/far_asks.rs` in the engine.
     fn deliver(&mut self, vcpu: usize, home: usize) -> Result<(), Flaw> {
         let (ticket, ask) = self.vcpus[vcpu].lanes[home].pop_front().unwrap();
         let (site, holder) = (&mut self.homes[home], HolderId(NODE, VcpuId(vcpu as u16)));
@@ -310,15 +328,17 @@ impl State {
         if ticket.epoch != site.epoch {
             return Ok(());
         }
-        let (vote, it) =
-            (site.far(|far| far.handle_prepare((holder, ticket), &proposal, true)), &mut self.vcpus[vcpu]);
+        let (vote, it) = (
+            site.far(|far| far.handle_prepare((holder, ticket), &proposal, &[0], true)),
+            &mut self.vcpus[vcpu],
+        );
         if ticket == it.ticket() {
-            it.votes.as_mut().unwrap()[home] = Some(vote == Ok(Vote::Yes));
-            it.unready += u8::from(matches!(vote, Ok(Vote::Busy) | Err(_)));
+            it.votes.as_mut().unwrap()[home] = Some(vote == Vote::Yes);
+            it.unready += u8::from(matches!(vote, Vote::Busy | Vote::Lacking));
         }
-        if let Some(&(_, access)) = vote.err().unwrap_or_default().first()
-            && site.far(|far| far.want(PAGE, access))
-        {
+        let access = proposal.change_at(0).access();
+        site.prepared[vcpu] = (vote == Vote::Yes).then_some((ticket.epoch, proposal));
+        if vote == Vote::Lacking && site.far(|far| far.want(PAGE, access)) {
             let need = if access == Access::Write { Need::Write } else { Need::ReadOrWrite };
             self.direct(home, |it, out| {
                 it.handle_request(PAGE, BY_CHUNKS, it.access_for(PAGE, need), out).unwrap()
@@ -329,13 +349,14 @@ impl State {
 
     fn handle_decision(&mut self, home: usize, holder: HolderId, commits: bool) -> Result<(), Flaw> {
         let site = &mut self.homes[home];
+        let prepared = site.prepared[holder.1.index()].take();
         if commits {
-            let (epoch, proposal) =
-                site.far.0.prepared(holder).ok_or("a chunk commits that is not prepared")?;
+            let (epoch, proposal) = prepared.ok_or("a chunk commits that is not prepared")?;
             for change in proposal.changes().filter(|change| change.writes()) {
                 let may_write = site.directory.0.access_of(PAGE, BY_CHUNKS) == Some(Access::Write);
                 require(may_write, "a chunk writes a page that is not far")?;
                 let mut line = Content(site.word).read(LINE);
+                require(change.holds_for(&line), "a held word has changed")?;
                 change.apply(&mut line);
                 site.write(epoch, line[0])?;
             }

@@ -244,7 +244,7 @@ fn value(random: &mut ChaCha8Rng) -> u64 {
 /// What others might have made of the lines: a counter moved to an end of its slack, or any word changed.
 fn drift(random: &mut ChaCha8Rng, mut lines: Lines, proposal: &Proposal) -> Lines {
     for (change, line) in proposal.changes().zip(&mut lines) {
-        for counter in change.counters {
+        for counter in change.counters() {
             let (seen, (least, most)) = counter.bound.unwrap_or((value(random), (0, 0)));
             let drifted =
                 seen.wrapping_add_signed(*[least, most, least.max(-1), most.min(1)].choose(random).unwrap());
@@ -290,7 +290,7 @@ fn assert_proposals_say_all(translator: Option<&Translator>) {
         let holds_for =
             |lines: &Lines| proposal.changes().zip(lines).all(|(change, line)| change.holds_for(line));
         assert!(holds_for(&seen), "seed {seed}: the chunk could never commit");
-        let mut bounds = proposal.changes().flat_map(|change| change.counters).filter_map(|it| it.bound);
+        let mut bounds = proposal.changes().flat_map(|change| change.counters()).filter_map(|it| it.bound);
         let is_tight = bounds.any(|(_, (least, most))| most.min(-least) < 16);
         for lines in (0..12).map(|_| drift(&mut random, seen, &proposal)).filter(holds_for) {
             let mut applied = lines;

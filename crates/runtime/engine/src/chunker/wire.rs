@@ -2,15 +2,16 @@
 
 use std::sync::Arc;
 
+use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
-use spanvm_chunks::Proposal;
+use spanvm_chunks::{Proposal, plain};
 use spanvm_memory::LineBytes;
 use spanvm_units::{Access, LineNumber};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Ask {
     /// Each line with what the vCPU is likely to do to it.
-    Peek(Vec<(LineNumber, Access)>),
+    Peek(#[serde(with = "wanted_lines")] Vec<(LineNumber, Access)>),
     Prepare(Arc<Proposal>),
     Commit {
         keeps_holds: bool,
@@ -25,7 +26,7 @@ pub(crate) enum Ask {
 pub(crate) enum Answer {
     Peeked(Lines),
     Yes,
-    /// With the lines that are not as the chunk saw them.
+    /// With the lines that are not as the chunk saw them, unless they have changed back.
     Stale(Lines),
     Busy,
     /// What made the home busy has gone.
@@ -34,29 +35,41 @@ pub(crate) enum Answer {
 
 /// Some lines, with their content.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Lines {
-    numbers: Vec<LineNumber>,
+pub(crate) struct Lines(#[serde(with = "plain")] Vec<Line>);
+
+#[derive(Clone, Copy, Debug, Pod, Zeroable, Deserialize)]
+#[repr(C)]
+struct Line {
+    number: u64,
     #[serde(with = "serde_bytes")]
-    content: Vec<u8>,
+    content: LineBytes,
 }
 
 impl Lines {
-    pub fn blank(numbers: Vec<LineNumber>) -> Self {
-        Self { content: vec![0; numbers.len() * size_of::<LineBytes>()], numbers }
-    }
-
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = (LineNumber, &mut LineBytes)> {
-        self.numbers.iter().copied().zip(self.content.as_chunks_mut().0)
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = (LineNumber, &LineBytes)> + Clone {
-        self.numbers.iter().copied().zip(self.content.as_chunks().0)
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (LineNumber, &LineBytes)> + Clone {
+        self.0.iter().map(|line| (LineNumber(line.number), &line.content))
     }
 }
 
 impl FromIterator<(LineNumber, LineBytes)> for Lines {
     fn from_iter<I: IntoIterator<Item = (LineNumber, LineBytes)>>(lines: I) -> Self {
-        let (numbers, content): (Vec<_>, Vec<_>) = lines.into_iter().unzip();
-        Self { numbers, content: content.into_flattened() }
+        Self(lines.into_iter().map(|(LineNumber(number), content)| Line { number, content }).collect())
+    }
+}
+
+/// Each line is one number, whose lowest bit is set for writing.
+mod wanted_lines {
+    use serde::{Deserializer, Serializer};
+    use spanvm_chunks::plain;
+    use spanvm_units::{Access, LineNumber};
+
+    pub fn serialize<S: Serializer>(lines: &[(LineNumber, Access)], to: S) -> Result<S::Ok, S::Error> {
+        let pack = |&(line, access): &(LineNumber, Access)| line.0 << 1 | u64::from(access == Access::Write);
+        plain::serialize(&Vec::from_iter(lines.iter().map(pack)), to)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Vec<(LineNumber, Access)>, D::Error> {
+        let unpack = |it: u64| (LineNumber(it >> 1), if it & 1 == 0 { Access::Read } else { Access::Write });
+        Ok(plain::deserialize(from)?.into_iter().map(unpack).collect())
     }
 }

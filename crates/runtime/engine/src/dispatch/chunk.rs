@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use spanvm_chunks::{Change, Request as ChunkRequest, Ticket};
+use spanvm_chunks::{Request as ChunkRequest, Ticket};
 use spanvm_coherence::HolderId;
 use spanvm_profile::Count;
 use spanvm_units::{Access, LineNumber, NodeId, PageNumber};
@@ -110,11 +110,11 @@ impl Chunks<'_> {
             return false;
         }
         self.release();
-        let written = proposals.values().flat_map(|proposal| proposal.changes()).filter(Change::writes);
+        let written = proposals.values().flat_map(|proposal| proposal.changes()).filter(|it| it.writes());
         written
             .step_by(SAMPLED_WRITES)
             .skip(1)
-            .for_each(|change| node.policy.grains.on_far_write(change.line.page()));
+            .for_each(|change| node.policy.grains.on_far_write(change.page()));
         let is_empty = proposals.is_empty();
         self.propose(proposals, sequel);
         is_empty && self.count_votes(&[], if sequel == Sequel::Chunk { Sequel::Hart } else { sequel })

@@ -1,50 +1,102 @@
-//! The far pages of this home: [`spanvm_chunks::Home`], joined to the shards' directories and stores.
+//! The far pages of this home: a few [`spanvm_chunks::Home`]s, joined to the shards' directories and stores.
 //!
-//! Its one lock is taken under a shard's. Whatever changes its standing in a directory is done under both.
+//! Each *part* has the pages of some shards, and a lock that is taken under a shard's. Whatever changes a page's standing in
+//! its directory is done under both. Which pages are far, and their frames, may be read with no lock.
 
 use std::sync::Arc;
 
-use spanvm_chunks::{Change, FarPage, Home, LineWords, Proposal, Request, Vote};
+use spanvm_chunks::{Change, FarPage, FarPages, Home, LineWords};
 use spanvm_coherence::{BY_CHUNKS, Need};
-use spanvm_memory::{Frame, LineBytes, LineFrame, prefetch};
-use spanvm_planted::planted;
+use spanvm_memory::{FarFrames, Frame, LineBytes, LineFrame, prefetch};
 use spanvm_sync::{Level, Mutex};
 use spanvm_units::{Access, Epoch, LINE_BYTES, LineNumber, PageNumber};
 
+use super::far_asks::PreparedChunks;
 use super::shard::{OWN_MESSAGE, OpenShard};
-use super::{Call, Pending, Wake};
-use crate::chunker::{Answer, Ask, Lines};
+use super::{Pending, Wake};
+use crate::node::LocalNode;
 use crate::wire::Refused;
 
-pub(super) struct Far(Mutex<Home<Content>>);
+/// A vote pays for each part that it touches, and only a small share of a node's cores vote at once.
+const CORES_PER_PART: usize = 2;
+const MOST_PARTS: usize = 16;
+
+pub(super) struct Far {
+    pub pages: Pages,
+    parts: Box<[Part]>,
+    pub prepared: PreparedChunks,
+}
+
+#[repr(align(128))]
+struct Part(Mutex<Home<Pages>>);
+
+#[derive(Clone)]
+pub(super) struct Pages(Arc<FarFrames>);
 
 /// A page with no frame is zero.
-#[derive(Clone, Copy)]
-struct Content(Option<Frame>);
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Content(pub Option<Frame>);
 
 impl Content {
-    fn bytes(self, line: LineNumber) -> LineBytes {
+    #[inline]
+    pub fn bytes(self, line: LineNumber) -> LineBytes {
         self.0.map_or([0; LINE_BYTES], |frame| LineFrame::containing(frame, line.offset()).to_bytes())
     }
 }
 
 impl FarPage for Content {
+    #[inline]
     fn read(self, line: LineNumber) -> LineWords {
         bytemuck::cast(self.bytes(line))
     }
+}
 
-    fn expect(self, line: LineNumber) {
-        self.0.inspect(|&frame| prefetch(LineFrame::containing(frame, line.offset()).address()));
+impl FarPages for Pages {
+    type Page = Content;
+
+    #[inline]
+    fn get(&self, page: PageNumber) -> Option<(Access, Content)> {
+        self.0.get(page).map(|(access, frame)| (access, Content(frame)))
+    }
+
+    fn set(&mut self, page: PageNumber, entry: Option<(Access, Content)>) {
+        self.0.set(page, entry.map(|(access, content)| (access, content.0)));
+    }
+}
+
+impl Pages {
+    /// Some lines are about to be used. A short loop lets the host overlap its own misses, and before any lock is taken.
+    #[inline]
+    pub fn expect(&self, lines: impl Iterator<Item = LineNumber>) {
+        for line in lines {
+            if let Some((_, Some(frame))) = self.0.get(line.page()) {
+                prefetch(LineFrame::containing(frame, line.offset()).address());
+            }
+        }
     }
 }
 
 impl Far {
-    pub fn new() -> Self {
-        Self(Mutex::new(Level::Lines, Home::default()))
+    pub fn new(node: &LocalNode, shards: usize) -> Self {
+        let pages = Pages(FarFrames::new(node.view.shape.ram_pages as usize).into());
+        let parts =
+            node.cx.host.cores().div_ceil(CORES_PER_PART).next_power_of_two().min(MOST_PARTS).min(shards);
+        let part = |_| Part(Mutex::new(Level::Lines, Home::new(pages.clone())));
+        Self { parts: (0..parts).map(part).collect(), pages, prepared: PreparedChunks::new(node) }
     }
 
-    fn change<R>(&self, pending: &mut Pending, change: impl FnOnce(&mut Home<Content>) -> R) -> R {
-        let mut home = self.0.lock();
+    /// A power of two.
+    pub fn parts(&self) -> usize {
+        self.parts.len()
+    }
+
+    pub fn in_part<R>(
+        &self,
+        part: usize,
+        pending: &mut Pending,
+        change: impl FnOnce(&mut Home<Pages>) -> R,
+    ) -> R {
+        let mut home = self.parts[part].0.lock();
         let result = change(&mut home);
         pending.wakes.extend(home.poll_ready().into_iter().map(Wake::Ready));
         result
@@ -58,17 +110,17 @@ impl OpenShard<'_> {
         if access == Access::Write {
             self.record_far(page, Some(access));
         }
-        self.common.far.change(self.pending, |far| far.handle_grant(page, access, content));
+        self.far(page, |far| far.handle_grant(page, access, content));
     }
 
     /// It wants the page back.
     pub(super) fn recall_from_chunks(&mut self, page: PageNumber, keep: Option<Access>) {
-        self.common.far.0.lock().handle_recall(page, keep);
+        self.far(page, |far| far.handle_recall(page, keep));
         self.release_unless_held(page);
     }
 
-    fn release_unless_held(&mut self, page: PageNumber) {
-        if let Some(keep) = self.common.far.change(self.pending, |far| far.poll_release(page)) {
+    pub(super) fn release_unless_held(&mut self, page: PageNumber) {
+        if let Some(keep) = self.far(page, |far| far.poll_release(page)) {
             if self.home.may_write(page, BY_CHUNKS) {
                 self.record_far(page, None);
             }
@@ -76,167 +128,53 @@ impl OpenShard<'_> {
         }
     }
 
-    /// Makes some changes, each to a page whose content may be known. Returns the bytes of undo that they take.
-    fn store_far<'a>(
-        &mut self,
-        epoch: Epoch,
-        changes: impl Iterator<Item = (&'a Change<'a>, Option<Content>)>,
-    ) -> Result<usize, Refused> {
-        let store = self.home.store_mut();
-        store.check_open(epoch)?;
-        let (before, mut has_allocated) = (store.undo_bytes(epoch), false);
-        for (change, content) in changes {
-            let (line, page) = (change.line, change.line.page());
-            let frame = content.and_then(|content| content.0).unwrap_or_else(|| {
-                let frame = store.frame_to_read(page);
-                self.common.far.0.lock().handle_move(page, Content(Some(frame)));
-                has_allocated = true;
-                frame
-            });
-            let mut words = Content(Some(frame)).read(line);
-            if !change.holds_for(&words) {
-                return Err(Refused::Misplaced("a change to held words"));
-            }
-            change.apply(&mut words);
-            store.write_line(line, frame, epoch, &bytemuck::cast(words));
-        }
-        let undo_bytes = store.undo_bytes(epoch) - before;
-        if has_allocated {
-            self.settle();
-        }
-        Ok(undo_bytes)
-    }
-
-    fn record_far(&self, page: PageNumber, access: Option<Access>) {
-        let node = self.node;
-        node.cx.host.record_far_page((node.view.id, node.epoch), page, access, self.home.frame(page));
-    }
-
-    fn want_for_chunks(&mut self, page: PageNumber, access: Access) {
-        if self.common.far.0.lock().want(page, access) {
+    pub(super) fn want_for_chunks(&mut self, page: PageNumber, access: Access) {
+        if self.far(page, |far| far.want(page, access)) {
             let need = if access == Access::Write { Need::Write } else { Need::ReadOrWrite };
             self.home
                 .request_for_lines(self.node, &self.common.undo, page, BY_CHUNKS, need)
                 .expect(OWN_MESSAGE);
         }
     }
-}
 
-impl Call<'_> {
-    /// Takes what a vCPU's chunks ask of this home. Only a decision has no answer.
-    pub fn handle_ask(&mut self, request: Request, ask: Ask) -> Result<Option<Answer>, Refused> {
+    /// Makes some changes to words that are held. Returns the bytes of undo that they take.
+    pub(super) fn store_far<'a>(
+        &mut self,
+        epoch: Epoch,
+        changes: impl Iterator<Item = Change<'a>>,
+    ) -> Result<usize, Refused> {
+        self.home.store().check_open(epoch)?;
+        let (before, mut has_allocated) = (self.home.store().undo_bytes(epoch), false);
+        for change in changes {
+            let (line, page) = (change.line(), change.page());
+            let frame =
+                self.common.far.pages.get(page).and_then(|(_, content)| content.0).unwrap_or_else(|| {
+                    let frame = self.home.store_mut().frame_to_read(page);
+                    self.far(page, |far| far.handle_move(page, Content(Some(frame))));
+                    has_allocated = true;
+                    frame
+                });
+            let mut words = Content(Some(frame)).read(line);
+            if !change.holds_for(&words) {
+                return Err(Refused::Misplaced("a change to held words"));
+            }
+            change.apply(&mut words);
+            self.home.store_mut().write_line(line, frame, epoch, &bytemuck::cast(words));
+        }
+        let undo_bytes = self.home.store().undo_bytes(epoch) - before;
+        if has_allocated {
+            self.settle();
+        }
+        Ok(undo_bytes)
+    }
+
+    fn far<R>(&mut self, page: PageNumber, change: impl FnOnce(&mut Home<Pages>) -> R) -> R {
+        let far = &self.common.far;
+        far.in_part(page.index() % far.parts(), self.pending, change)
+    }
+
+    fn record_far(&self, page: PageNumber, access: Option<Access>) {
         let node = self.node;
-        let is_own = |line| node.home_of_line(line) == Some(node.id);
-        match ask {
-            _ if !node.cx.switches.lines.are_in_chunks() || request.0.1.0 >= node.view.shape.vcpus => {
-                Err(Refused::Misplaced("a chunk"))
-            }
-            Ask::Peek(lines) if lines.iter().all(|&(line, _)| is_own(line)) => {
-                Ok(Some(Answer::Peeked(self.show(&lines))))
-            }
-            Ask::Prepare(proposal)
-                if proposal.is_well_formed() && proposal.changes().all(|it| is_own(it.line)) =>
-            {
-                self.prepare(request, &proposal).map(Some)
-            }
-            Ask::Store(proposal) if proposal.is_well_formed() => {
-                self.commit(request, Some(&proposal)).map(|()| None)
-            }
-            Ask::Peek(_) | Ask::Prepare(_) | Ask::Store(_) => {
-                Err(Refused::Misplaced("a line with another home"))
-            }
-            Ask::Commit { keeps_holds } => {
-                self.commit(request, None)?;
-                if !keeps_holds {
-                    self.release(request);
-                }
-                Ok(None)
-            }
-            Ask::Release => {
-                self.release(request);
-                Ok(None)
-            }
-        }
-    }
-
-    /// A page that another node writes is recalled, but the answer does not wait for it.
-    fn show(&mut self, lines: &[(LineNumber, Access)]) -> Lines {
-        let far = self.memory.common.far.0.lock();
-        let pages = far.pages_of(lines.iter().copied());
-        let mut shown = Lines::blank(lines.iter().map(|&(line, _)| line).collect());
-        for ((line, bytes), content) in shown.iter_mut().zip(&pages) {
-            content.inspect(|content| *bytes = content.bytes(line));
-        }
-        drop(far);
-        for (((line, bytes), &(_, access)), _) in
-            shown.iter_mut().zip(lines).zip(pages).filter(|it| it.1.is_none())
-        {
-            *bytes = self.change(line.page(), |shard| {
-                shard.want_for_chunks(line.page(), access);
-                Content(shard.home.frame(line.page())).bytes(line)
-            });
-        }
-        shown
-    }
-
-    fn prepare(&mut self, request: Request, proposal: &Arc<Proposal>) -> Result<Answer, Refused> {
-        let (common, node) = (&self.memory.common, self.node);
-        // Its node is about to cut, and will then undo it.
-        if request.1.epoch != node.epoch {
-            return Ok(Answer::Busy);
-        }
-        let has_room = !node.is_protected() || common.undo.has_room_for_lines(node);
-        let vote = common.far.change(&mut self.pending, |far| {
-            (!far.has_prepared(request.0)).then(|| far.handle_prepare(request, proposal, has_room))
-        });
-        Ok(match vote.ok_or(Refused::Misplaced("a second chunk from one vCPU"))? {
-            Ok(Vote::Yes) => Answer::Yes,
-            Ok(Vote::Stale(lines)) => {
-                Answer::Stale(lines.into_iter().map(|(line, words)| (line, bytemuck::cast(words))).collect())
-            }
-            Ok(Vote::Busy) => Answer::Busy,
-            Err(lacking) => {
-                for (page, access) in lacking {
-                    self.change(page, |shard| shard.want_for_chunks(page, access));
-                }
-                Answer::Busy
-            }
-        })
-    }
-
-    /// Applies the chunk that is prepared, or a `later` one that its holds cover.
-    fn commit(&mut self, (holder, _): Request, later: Option<&Proposal>) -> Result<(), Refused> {
-        let prepared = self.memory.common.far.0.lock().prepared(holder);
-        let prepared = prepared.filter(|(_, prepared)| later.is_none_or(|later| prepared.covers(later)));
-        let (epoch, prepared) = prepared.ok_or(Refused::Misplaced("a chunk that is not prepared"))?;
-        self.apply(
-            later.unwrap_or(&prepared),
-            if planted("chunk-in-wrong-epoch") { self.node.epoch } else { epoch },
-        )
-    }
-
-    fn release(&mut self, (holder, _): Request) {
-        for page in self.memory.common.far.change(&mut self.pending, |far| far.handle_decided(holder)) {
-            self.change(page, |shard| shard.release_unless_held(page));
-        }
-    }
-
-    /// Each shard is locked once.
-    fn apply(&mut self, proposal: &Proposal, epoch: Epoch) -> Result<(), Refused> {
-        let changes = Vec::from_iter(proposal.changes().filter(Change::writes));
-        let lines = changes.iter().map(|change| (change.line, Access::Write));
-        let pages = self.memory.common.far.0.lock().pages_of(lines);
-        let mut order = Vec::from_iter(
-            changes.iter().enumerate().map(|(at, it)| (self.shard_of(it.line.page()) as u32, at as u32)),
-        );
-        order.sort_unstable_by_key(|&(shard, _)| shard);
-        let mut undo_bytes = 0;
-        for run in order.chunk_by(|a, b| a.0 == b.0) {
-            undo_bytes += self.in_shard(run[0].0 as usize, |shard| {
-                shard.store_far(epoch, run.iter().map(|&(_, at)| (&changes[at as usize], pages[at as usize])))
-            })?;
-        }
-        self.memory.common.undo.count_lines(self.node, epoch, changes.len(), undo_bytes);
-        Ok(())
+        node.cx.host.record_far_page((node.view.id, node.epoch), page, access, self.home.frame(page));
     }
 }

@@ -14,6 +14,7 @@ mod deferred_free;
 mod delegation;
 mod extents;
 mod far;
+mod far_asks;
 mod home;
 mod line_batch;
 mod line_post;
@@ -163,7 +164,7 @@ impl Memory {
                 extents,
                 credits: Credits::new(&node.view),
                 line_post: LinePost::new(node),
-                far: Far::new(),
+                far: Far::new(node, shards),
                 wait_queues: WaitQueues::default(),
             },
             lines: Lines::new(node),
