@@ -45,6 +45,7 @@ counts! {
     LineRequests "line_requests" "Requests for a line, whether or not anything waited for it",
     Chunks "chunks" "Chunks of instructions that committed",
     HeldChunks "held_chunks" "Those that needed no vote, since an earlier one had kept its holds",
+    RepeatedVotes "repeated_votes" "Votes that were held again, since a home had been busy",
     UndoneChunks "undone_chunks" "Chunks that were undone",
     StaleChunks "stale_chunks" "Those of them that had read a word which another then changed",
     BusyChunks "busy_chunks" "Those of them that a home was too busy to vote for",

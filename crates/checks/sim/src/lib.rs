@@ -76,6 +76,8 @@ pub struct Coverage {
     pub followed_loads: u64,
     /// Chunks that committed under the holds of an earlier one.
     pub held_chunks: u64,
+    /// Votes that were held again after a busy home.
+    pub repeated_votes: u64,
     /// Faults that were injected.
     pub faults: u64,
     /// Damaged messages that were refused.
@@ -191,6 +193,7 @@ impl std::ops::AddAssign for Coverage {
         self.near_chunks += other.near_chunks;
         self.drifted_chunks += other.drifted_chunks;
         self.stale_chunks += other.stale_chunks;
+        self.repeated_votes += other.repeated_votes;
         self.held_chunks += other.held_chunks;
         self.followed_loads += other.followed_loads;
         self.faults += other.faults;

@@ -146,6 +146,7 @@ impl World {
             self.coverage.scout_trips += counts.get(Count::ScoutTrips);
             self.coverage.scout_findings += counts.get(Count::ScoutFindings);
             self.coverage.stale_chunks += counts.get(Count::StaleChunks);
+            self.coverage.repeated_votes += counts.get(Count::RepeatedVotes);
             self.coverage.held_chunks += counts.get(Count::HeldChunks);
             self.coverage.followed_loads += counts.get(Count::FollowedLoads);
             self.coverage.evictions += counts.get(Count::Evictions);

@@ -25,7 +25,7 @@ fn run_all(seeds: Range<u64>, faults: Faults, cores: Cores, frames: Frames, swit
 /// Chunks have raced if some have failed for each other, and others have committed though a counter had moved.
 fn race(seeds: Range<u64>, faults: Faults, cores: Cores, frames: Frames, switches: Switches) -> Coverage {
     let coverage = run_all(seeds, faults, cores, frames, switches);
-    assert!(coverage.chunks > 2000 && coverage.near_chunks > 100);
+    assert!(coverage.chunks > 2000 && coverage.near_chunks > 100 && coverage.repeated_votes > 100);
     assert!(coverage.stale_chunks > 200 && coverage.drifted_chunks > 200 && coverage.followed_loads > 2000);
     assert!(faults == Faults::Network || coverage.views > 20 && coverage.rebuilds > 2);
     coverage

@@ -15,13 +15,17 @@
 //!
 //! A commit belongs to the epoch in which it was decided. A new view drops every hold.
 
+mod coordinator;
 mod holds;
 mod home;
-pub mod plain;
+mod plain;
 mod proposal;
+mod wire;
 
+pub use coordinator::{Asks, Coordinator, Proposals, Verdict};
 pub use home::{FarPage, FarPages, Home, Request, Ticket, Vote};
 pub use proposal::{Change, Counter, Proposal, Slack};
+pub use wire::{Answer, Ask, Lines};
 
 /// The content of a line.
 pub type LineWords = [u32; spanvm_units::LINE_WORDS];

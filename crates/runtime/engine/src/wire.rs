@@ -8,14 +8,13 @@ use std::io::{self, BufWriter, Write};
 
 use serde::{Deserialize, Serialize};
 use spanvm_board::sbi::{Fence, HartSet};
-use spanvm_chunks::Ticket;
+use spanvm_chunks::{Answer, Ask, Ticket};
 use spanvm_cpu::{Delegation, Progress};
 use spanvm_memory::{Compressed, Compressor, Frame, PageBytes, Pool};
 use spanvm_policy::{Arrangement, Hint, Report};
 use spanvm_units::{Access, Epoch, GuestTime, Lane, NodeId, PAGE_BYTES, PageNumber, VcpuId, ViewId};
 use spanvm_vcpu::{Part, VcpuMessage};
 
-use crate::chunker::{Answer, Ask};
 use crate::scouts::{ScoutMessage, Trip};
 use crate::vcpus::LoanStep;
 

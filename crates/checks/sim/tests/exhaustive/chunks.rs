@@ -7,7 +7,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use spanvm_chunks::{FarPage, FarPages, Home, LineWords, Proposal, Ticket, Vote};
+use spanvm_chunks::{
+    Answer, Ask, Asks, Coordinator, FarPage, FarPages, Home, LineWords, Proposal, Ticket, Verdict, Vote,
+};
 use spanvm_coherence::{BY_CHUNKS, Directory, HolderId, HomeAction, Need};
 use spanvm_units::{Access, Epoch, Footprint, LineNumber, NodeId, PageNumber, Use, VcpuId, Words};
 
@@ -67,24 +69,14 @@ struct Site {
     undo: Option<u32>,
 }
 
-#[derive(Clone, Default, Hash)]
+#[derive(Clone, Hash)]
 struct Vcpu {
     epoch: Epoch,
-    /// Only one request has answers under way, beside the one before it.
-    serial: u32,
-    /// While a chunk is open: which homes it has asked, their votes, and what it ran on.
-    asked: [bool; 2],
-    votes: Option<[Option<bool>; 2]>,
-    seen: Memory,
-    unready: u8,
+    coordinator: Printed<Coordinator>,
+    /// What its open chunk ran on.
+    seen: Option<Memory>,
     committed_in: Option<Epoch>,
-    lanes: [VecDeque<(Ticket, Ask)>; 2],
-}
-
-#[derive(Clone, Hash)]
-enum Ask {
-    Prepare(Arc<Proposal>),
-    Decide(bool),
+    lanes: [VecDeque<(Printed<Ticket>, Ask)>; 2],
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -92,6 +84,8 @@ enum Step {
     Propose(usize),
     Deliver { vcpu: usize, home: usize },
     Decide(usize),
+    Defer(usize),
+    ProposeAgain(usize),
     CutVcpu(usize),
     CutHome(usize),
     Request(Access),
@@ -166,9 +160,16 @@ impl Model for Chunks {
     fn steps(&self, state: &State) -> Vec<Step> {
         let (mut steps, may_cut) = (Vec::new(), |epoch| self.cuts && epoch == Epoch(0));
         for (vcpu, it) in state.vcpus.iter().enumerate() {
-            let is_idle = it.votes.is_none() && it.committed_in.is_none() && it.unready == 0;
-            steps.extend(is_idle.then_some(Step::Propose(vcpu)));
-            steps.extend(it.votes.filter(|votes| !votes.contains(&None)).map(|_| Step::Decide(vcpu)));
+            let coordinator = &it.coordinator.0;
+            if it.seen.is_none() {
+                let is_idle = it.committed_in.is_none() && coordinator.are_homes_ready();
+                steps.extend(is_idle.then_some(Step::Propose(vcpu)));
+            } else if coordinator.is_deferred() {
+                steps.extend(coordinator.are_homes_ready().then_some(Step::ProposeAgain(vcpu)));
+            } else if !coordinator.awaits_answers() {
+                let is_busy = matches!(Coordinator::clone(coordinator).take_verdict(), Verdict::Busy);
+                steps.extend([Step::Decide(vcpu)].into_iter().chain(is_busy.then_some(Step::Defer(vcpu))));
+            }
             steps.extend(
                 (0..2).filter(|&home| !it.lanes[home].is_empty()).map(|home| Step::Deliver { vcpu, home }),
             );
@@ -191,6 +192,8 @@ impl Model for Chunks {
             }
             Step::Deliver { vcpu, home } => state.deliver(vcpu, home)?,
             Step::Decide(vcpu) => state.decide(vcpu, self.programs[vcpu])?,
+            Step::Defer(vcpu) => state.vcpus[vcpu].ask(Coordinator::defer),
+            Step::ProposeAgain(vcpu) => state.vcpus[vcpu].ask(Coordinator::propose_again),
             Step::CutVcpu(vcpu) => state.vcpus[vcpu].reach(Epoch(1)),
             Step::CutHome(home) => state.homes[home].epoch = Epoch(1),
             Step::Request(access) => {
@@ -222,33 +225,34 @@ impl Model for Chunks {
 }
 
 impl Vcpu {
-    fn ticket(&self) -> Ticket {
-        Ticket { epoch: self.epoch, serial: self.serial }
+    fn new(epoch: Epoch, committed_in: Option<Epoch>) -> Self {
+        let coordinator = Printed::new(Coordinator::default());
+        Self { epoch, coordinator, seen: None, committed_in, lanes: Default::default() }
+    }
+
+    fn ask(&mut self, event: impl FnOnce(&mut Coordinator) -> Asks) {
+        self.coordinator.change(|coordinator| {
+            let Asks(ticket, asks) = event(coordinator);
+            asks.into_iter()
+                .for_each(|(home, ask)| self.lanes[home.index()].push_back((Printed::new(ticket), ask)));
+        });
     }
 
     fn propose(&mut self, program: Program, seen: Memory) {
-        (self.seen, self.serial) = (seen, 1 - self.serial);
-        let ticket = self.ticket();
-        self.votes = Some([X, Y].map(|home| {
-            let Some(proposal) = propose(program, seen, home) else { return Some(true) };
-            self.lanes[home].push_back((ticket, Ask::Prepare(proposal.into())));
-            None
-        }));
-        self.asked = self.votes.unwrap().map(|vote| vote.is_none());
+        let proposal = |home| Some((NodeId(home as u32), propose(program, seen, home)?.into()));
+        let epoch = self.epoch;
+        self.ask(|it| it.propose(epoch, [X, Y].into_iter().filter_map(proposal).collect()));
+        self.seen = Some(seen);
     }
 
-    fn end(&mut self, commits: bool) {
-        let (ticket, asked) = (self.ticket(), std::mem::take(&mut self.asked));
-        (0..2)
-            .filter(|&home| asked[home])
-            .for_each(|home| self.lanes[home].push_back((ticket, Ask::Decide(commits))));
-        (self.votes, self.seen) = Default::default();
+    fn answer(&mut self, ticket: Ticket, answer: Answer) {
+        self.coordinator.change(|it| it.handle_answer(ticket, answer));
     }
 
     fn reach(&mut self, epoch: Epoch) {
         if self.epoch < epoch {
-            self.end(false);
-            (self.epoch, self.unready) = (epoch, 0);
+            self.ask(Coordinator::handle_cut);
+            (self.epoch, self.seen) = (epoch, None);
         }
     }
 }
@@ -287,7 +291,7 @@ impl Site {
 impl State {
     fn is_first_epoch_over(&self) -> bool {
         let in_flight =
-            self.vcpus.iter().flat_map(|it| it.lanes.iter().flatten()).map(|(ticket, _)| ticket.epoch);
+            self.vcpus.iter().flat_map(|it| it.lanes.iter().flatten()).map(|(ticket, _)| ticket.0.epoch);
         let running = self.vcpus.iter().map(|it| it.epoch).chain(self.homes.iter().map(|it| it.epoch));
         running.chain(in_flight).all(|epoch| epoch == Epoch(1))
     }
@@ -296,15 +300,18 @@ impl State {
         self.homes = self.homes.each_ref().map(|it| Site::new(Epoch(1), it.checkpoint()));
         for vcpu in &mut self.vcpus {
             let committed_in = vcpu.committed_in.filter(|&epoch| epoch == Epoch(0));
-            *vcpu = Vcpu { epoch: Epoch(1), committed_in, ..Vcpu::default() };
+            *vcpu = Vcpu::new(Epoch(1), committed_in);
         }
         (self.latest, self.is_requesting, self.has_new_view) = (self.at_cut, false, true);
     }
 
     fn decide(&mut self, vcpu: usize, program: Program) -> Result<(), Flaw> {
         let it = &mut self.vcpus[vcpu];
-        let (commits, seen, epoch) = (it.votes == Some([Some(true); 2]), it.seen, it.epoch);
-        it.end(commits);
+        let (mut commits, seen, epoch) = (false, it.seen.take().unwrap(), it.epoch);
+        it.ask(|coordinator| {
+            commits = matches!(coordinator.take_verdict(), Verdict::Yes);
+            if commits { coordinator.commit(false) } else { coordinator.release() }
+        });
         it.committed_in = commits.then_some(epoch);
         if commits { self.commit(program, seen, epoch) } else { Ok(()) }
     }
@@ -317,12 +324,12 @@ impl State {
 
     /// As `memory/far_asks.rs` in the engine.
     fn deliver(&mut self, vcpu: usize, home: usize) -> Result<(), Flaw> {
-        let (ticket, ask) = self.vcpus[vcpu].lanes[home].pop_front().unwrap();
+        let (ticket, ask) = self.vcpus[vcpu].lanes[home].pop_front().map(|(it, ask)| (*it.0, ask)).unwrap();
         let (site, holder) = (&mut self.homes[home], HolderId(NODE, VcpuId(vcpu as u16)));
         site.epoch = site.epoch.max(ticket.epoch);
         let proposal = match ask {
             Ask::Prepare(proposal) => proposal,
-            Ask::Decide(commits) => return self.handle_decision(home, holder, commits),
+            decision => return self.handle_decision(home, holder, decision != Ask::Release),
         };
         self.vcpus[vcpu].reach(site.epoch);
         if ticket.epoch != site.epoch {
@@ -332,10 +339,12 @@ impl State {
             site.far(|far| far.handle_prepare((holder, ticket), &proposal, &[0], true)),
             &mut self.vcpus[vcpu],
         );
-        if ticket == it.ticket() {
-            it.votes.as_mut().unwrap()[home] = Some(vote == Vote::Yes);
-            it.unready += u8::from(matches!(vote, Vote::Busy | Vote::Lacking));
-        }
+        let answer = match vote {
+            Vote::Yes => Answer::Yes,
+            Vote::Stale => Answer::Stale([(LINE, [0; 64])].into_iter().collect()),
+            Vote::Busy | Vote::Lacking => Answer::Busy,
+        };
+        it.answer(ticket, answer);
         let access = proposal.change_at(0).access();
         site.prepared[vcpu] = (vote == Vote::Yes).then_some((ticket.epoch, proposal));
         if vote == Vote::Lacking && site.far(|far| far.want(PAGE, access)) {
@@ -411,7 +420,7 @@ impl State {
         for (HolderId(_, VcpuId(vcpu)), ticket) in self.homes[home].far(Home::poll_ready) {
             let it = &mut self.vcpus[usize::from(vcpu)];
             it.reach(self.homes[home].epoch);
-            it.unready -= u8::from(ticket == it.ticket());
+            it.answer(ticket, Answer::Ready);
         }
     }
 }
@@ -422,7 +431,7 @@ fn explore(programs: &[Program], cuts: bool, requests: u8) {
     let (latest, at_cut, is_requesting, has_new_view) = Default::default();
     let (homes, vcpus) = (
         [X, Y].map(|home| Site::new(Epoch(is_unused(home).into()), 0)),
-        vec![Vcpu::default(); programs.len()],
+        vec![Vcpu::new(Epoch(0), None); programs.len()],
     );
     let first = State { homes, vcpus, latest, at_cut, requests, is_requesting, has_new_view };
     let states = search(&mut Chunks { programs: programs.into(), cuts }, first);

@@ -29,10 +29,11 @@ impl<T> Hash for Printed<T> {
     }
 }
 
-/// They only choose among copies, and here there is one to choose.
+/// They only choose among copies, and here there is one to choose. A ticket's serial only tells it from earlier ones of its
+/// epoch, and here a vCPU has had every answer to those.
 fn without_use_counts(printed: &str) -> Vec<&str> {
     let is_count = |field: &&str| {
-        [" uses:", " absence:", " evictions:", " spared:", " hand:"]
+        [" uses:", " absence:", " evictions:", " spared:", " hand:", " serial:"]
             .iter()
             .any(|name| field.starts_with(name))
     };

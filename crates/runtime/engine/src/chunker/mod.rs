@@ -15,30 +15,23 @@
 
 mod peeked;
 mod pointers;
-mod wire;
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
-use spanvm_chunks::{Proposal, Ticket};
+use spanvm_chunks::Coordinator;
 use spanvm_cpu::{Hart, Runahead, RunaheadOptions, Tariff};
 use spanvm_memory::{Frame, PageBytes};
 use spanvm_policy::Conflicts;
-use spanvm_units::{Access, Epoch, LineNumber, NodeId, PageNumber};
+use spanvm_units::{Access, LineNumber, PageNumber};
 
 pub(crate) use self::peeked::Peeked;
 pub(crate) use self::pointers::Pointers;
-pub(crate) use self::wire::{Answer, Ask, Lines};
 
 /// A chunk of so many instructions is worth a commit of its own.
 pub(crate) const SIZABLE_INSTRUCTIONS: u64 = 20_000;
 /// Lines are swept after each deep pass, and otherwise after so much time or so many requests.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 const REQUESTS_PER_SWEEP: u32 = 1024;
-
-/// What a chunk has done, for each home.
-pub(crate) type Proposals = FxHashMap<NodeId, Arc<Proposal>>;
 
 /// All of it may be dropped while no chunk is open and no hold is kept.
 pub(crate) struct Chunker {
@@ -48,17 +41,13 @@ pub(crate) struct Chunker {
     pub pointers: Pointers,
     pub conflicts: Conflicts,
     pub open: Option<Chunk>,
-    /// With the time at which they should end.
-    pub kept_holds: Option<(Proposals, Duration)>,
+    pub coordinator: Coordinator,
+    /// When the holds that it keeps should end.
+    pub holds_until: Duration,
     /// One of the last lines that a deep pass has found. Its use ends a chunk, which so commits before the next pass.
     pub end_of_trail: Option<LineNumber>,
-    /// The time of the last sweep, and the serial of the ticket then.
+    /// The time of the last sweep, and the count of requests then.
     swept_at: (Duration, u32),
-    ticket: Ticket,
-    answers: Vec<Answer>,
-    unanswered: usize,
-    /// How many more homes have said that they are busy than that they are ready.
-    unready: isize,
 }
 
 pub(crate) struct Chunk {
@@ -93,10 +82,8 @@ pub(crate) enum Stage {
     Fetching {
         is_deep: bool,
     },
-    /// These homes have been asked to prepare it.
-    Voting(Proposals, Sequel),
-    /// One of them was busy. It holds no word, and asks them all again when that one is ready, unless it is hurried.
-    Deferred(Proposals, Sequel),
+    /// Its homes have been asked to prepare it. If one is busy they are asked again, unless it is hurried.
+    Voting(Sequel),
 }
 
 /// What follows a commit.
@@ -144,33 +131,29 @@ impl Chunk {
 impl Chunker {
     /// One that can keep so many lines.
     pub fn new(lines: usize) -> Self {
-        let (undo, conflicts, open, swept_at, answers, unanswered, unready) = Default::default();
+        let (undo, conflicts, open, swept_at) = Default::default();
         let (lines, runahead) = (
             Peeked::new(lines),
             Runahead::new(RunaheadOptions { tariff: Tariff::PEEKED, ..Default::default() }),
         );
-        let ticket = Ticket { epoch: Epoch(0), serial: 0 };
         Self {
             lines,
             undo,
             runahead,
             conflicts,
             open,
-            kept_holds: None,
+            coordinator: Coordinator::default(),
+            holds_until: Duration::ZERO,
             end_of_trail: None,
             pointers: Pointers::default(),
             swept_at,
-            ticket,
-            answers,
-            unanswered,
-            unready,
         }
     }
 
     pub fn begin(&mut self, hart: &Hart, now: Duration) {
         assert!(hart.may_be_tentative(), "only a program with paging runs in chunks");
         if now >= self.swept_at.0 + SWEEP_INTERVAL
-            || self.ticket.serial.wrapping_sub(self.swept_at.1) >= REQUESTS_PER_SWEEP
+            || self.coordinator.requests().wrapping_sub(self.swept_at.1) >= REQUESTS_PER_SWEEP
         {
             self.sweep(now);
         }
@@ -204,7 +187,7 @@ impl Chunker {
             frame.write(0, bytes);
         }
         self.undo.0.clear();
-        let has_spun = matches!(chunk.stage, Stage::Voting(_, Sequel::Spin))
+        let has_spun = matches!(chunk.stage, Stage::Voting(Sequel::Spin))
             && chunk.instructions() < SIZABLE_INSTRUCTIONS / 2;
         self.lines.end_chunk(has_committed, !(has_committed && has_spun), &self.conflicts);
         chunk.bought.iter().for_each(|&page| _ = self.lines.drop_page(page));
@@ -213,7 +196,7 @@ impl Chunker {
 
     pub fn sweep(&mut self, now: Duration) {
         self.lines.sweep();
-        self.swept_at = (now, self.ticket.serial);
+        self.swept_at = (now, self.coordinator.requests());
     }
 
     /// Others wait for the open chunk, if there is one. Says whether there is.
@@ -223,65 +206,17 @@ impl Chunker {
 
     /// Whether others may be waiting for the open chunk, or for its holds.
     pub fn is_awaited(&self) -> bool {
-        self.kept_holds.is_some()
-            || self
-                .open
-                .as_ref()
-                .is_some_and(|chunk| chunk.is_hurried || matches!(chunk.stage, Stage::Voting(..)))
-    }
-
-    /// Whether the holds that it has kept cover a chunk, and should still last.
-    pub fn holds_all_of(&self, proposals: &Proposals, now: Duration) -> bool {
-        self.kept_holds.as_ref().is_some_and(|(held, until)| {
-            now < *until
-                && proposals.iter().all(|(home, new)| held.get(home).is_some_and(|held| held.covers(new)))
-        })
-    }
-
-    /// So many homes are about to be asked something. Whatever was asked before is forgotten.
-    pub fn next_ticket(&mut self, epoch: Epoch, homes: usize) -> Ticket {
-        self.ticket = Ticket { epoch, serial: self.ticket.serial.wrapping_add(1) };
-        (self.unanswered, self.unready) = (homes, 0);
-        self.answers.clear();
-        self.ticket
-    }
-
-    pub fn ticket(&self) -> Ticket {
-        self.ticket
-    }
-
-    pub fn handle_answer(&mut self, ticket: Ticket, answer: Answer) {
-        match answer {
-            _ if ticket != self.ticket => {}
-            Answer::Ready => self.unready -= 1,
-            _ if self.unanswered == 0 => {}
-            answer => {
-                self.unanswered -= 1;
-                self.unready += isize::from(matches!(answer, Answer::Busy));
-                self.answers.push(answer);
-            }
-        }
+        self.coordinator.may_hold() || self.open.as_ref().is_some_and(|chunk| chunk.is_hurried)
     }
 
     /// Whether the vCPU should wait for the homes. After a busy one it need not.
     pub fn awaits_homes(&self) -> bool {
         match &self.open {
-            Some(Chunk { stage: Stage::Deferred(..), is_hurried, .. }) => {
-                !self.are_homes_ready() && !is_hurried
+            Some(chunk) if self.coordinator.is_deferred() => {
+                !self.coordinator.are_homes_ready() && !chunk.is_hurried
             }
-            Some(_) => self.unanswered > 0,
-            None => !self.are_homes_ready(),
+            Some(_) => self.coordinator.awaits_answers(),
+            None => !self.coordinator.are_homes_ready(),
         }
-    }
-
-    /// Whether every home that was busy has since said that it is ready.
-    pub fn are_homes_ready(&self) -> bool {
-        self.unready <= 0
-    }
-
-    /// What all the homes that were asked have said.
-    pub fn take_answers(&mut self) -> Vec<Answer> {
-        assert_eq!(self.unanswered, 0, "a chunk waits for every answer");
-        std::mem::take(&mut self.answers)
     }
 }

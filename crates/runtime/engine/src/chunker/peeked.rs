@@ -4,13 +4,11 @@
 //! grow ever likelier to be stale, and all together should fit in a host core's cache.
 
 use rustc_hash::FxHashMap;
-use spanvm_chunks::{LineWords, Proposal, Slack};
+use spanvm_chunks::{LineWords, Proposal, Proposals, Slack};
 use spanvm_cpu::assist::HELD_LOCK;
 use spanvm_memory::{LineBytes, LineCache, sparse_table};
 use spanvm_policy::Conflicts;
 use spanvm_units::{Access, Footprint, LineNumber, NodeId, PageNumber, Rights, Use, Words};
-
-use super::Proposals;
 
 /// A line that a second chunk has used stays through so many sweeps.
 const REUSED_LINES_SWEEPS: u8 = 6;

@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use spanvm_chunks::{Request as ChunkRequest, Ticket};
+use spanvm_chunks::{Answer, Ask, Asks, Coordinator, Lines, Request as ChunkRequest, Verdict};
 use spanvm_coherence::HolderId;
 use spanvm_profile::Count;
 use spanvm_units::{Access, LineNumber, NodeId, PageNumber};
 
 use super::Dispatcher;
 use super::chunk_run::{self, Need};
-use crate::chunker::{Answer, Ask, Chunk, Chunker, Proposals, SIZABLE_INSTRUCTIONS, Sequel, Stage};
+use crate::chunker::{Chunk, Chunker, SIZABLE_INSTRUCTIONS, Sequel, Stage};
 use crate::node::Urgency;
 use crate::vcpus::{Request, VcpuState};
 use crate::wire::{Message, Refused};
@@ -49,23 +49,13 @@ impl Chunks<'_> {
 
     /// Takes the open chunk on, as far as it can go in one slice.
     pub fn step(&mut self) -> Pause {
-        let (answers, mut pause) = (self.chunker().take_answers(), Pause::default());
-        let Chunker { open, lines, conflicts, .. } = self.chunker();
-        match open.as_ref().map(|chunk| &chunk.stage) {
-            Some(&Stage::Voting(_, sequel)) => {
-                pause.has_spun = self.count_votes(&answers, sequel);
-                return pause;
-            }
-            Some(Stage::Deferred(..)) => {
-                self.vote_again();
-                return pause;
-            }
-            _ => {}
+        let mut pause = Pause::default();
+        if let Stage::Voting(sequel) = self.chunk().stage {
+            pause.has_spun = self.count_votes(sequel);
+            return pause;
         }
-        for answer in &answers {
-            let Answer::Peeked(peeked) = answer else { continue };
-            peeked.iter().for_each(|(line, bytes)| lines.install(line, bytes, conflicts));
-        }
+        let peeked = self.coordinator().take_lines();
+        self.install(&peeked);
         let need = chunk_run::run(self, &mut pause.instructions);
         if !matches!(need, Need::Commit(_)) {
             self.release();
@@ -90,14 +80,21 @@ impl Chunks<'_> {
         pause
     }
 
+    fn install(&mut self, peeked: &[Lines]) {
+        let Chunker { lines, conflicts, .. } = self.chunker();
+        peeked.iter().flat_map(Lines::iter).for_each(|(line, bytes)| lines.install(line, bytes, conflicts));
+    }
+
     fn peek(&mut self, lines: &[(LineNumber, Access)]) {
         let (node, mut batches) = (&self.guest.node, FxHashMap::<_, Vec<_>>::default());
-        lines.iter().for_each(|&it| batches.entry(node.view.home_of(it.0.page())).or_default().push(it));
+        let batch = || Vec::with_capacity(lines.len().min(2 * lines.len() / node.view.members.len()));
+        lines
+            .iter()
+            .for_each(|&it| batches.entry(node.view.home_of(it.0.page())).or_insert_with(batch).push(it));
         node.count(Count::LineRequests, lines.len() as u64);
         node.count(if self.state.awaits_batch() { Count::BatchTrips } else { Count::LineTrips }, 1);
         node.policy.grains.on_fetches(lines);
-        let ticket = self.chunker().next_ticket(node.epoch, batches.len());
-        self.ask(ticket, batches.into_iter().map(|(home, lines)| (home, Ask::Peek(lines))));
+        self.ask(|coordinator| coordinator.peek(node.epoch, batches));
     }
 
     /// Says whether the chunk has ended in a spin already, as it has if it has used no far line.
@@ -105,100 +102,81 @@ impl Chunks<'_> {
         let (node, chunker) = (&self.guest.node, self.state.chunker.as_mut().expect("a chunk is open"));
         let proposals = chunker.lines.proposals(|page| node.view.home_of(page));
         node.count(Count::UsedLines, proposals.values().map(|it| it.lines().len() as u64).sum());
-        if sequel == Sequel::Hart && chunker.holds_all_of(&proposals, node.host_time()) {
-            self.commit_under_holds(proposals);
+        if sequel == Sequel::Hart
+            && chunker.coordinator.holds_all_of(&proposals)
+            && node.host_time() < chunker.holds_until
+        {
+            self.end(true);
+            node.count(Count::HeldChunks, 1);
+            self.ask(|coordinator| coordinator.store(proposals));
             return false;
         }
         self.release();
         let written = proposals.values().flat_map(|proposal| proposal.changes()).filter(|it| it.writes());
-        written
-            .step_by(SAMPLED_WRITES)
-            .skip(1)
-            .for_each(|change| node.policy.grains.on_far_write(change.page()));
+        written.step_by(SAMPLED_WRITES).skip(1).for_each(|it| node.policy.grains.on_far_write(it.page()));
         let is_empty = proposals.is_empty();
-        self.propose(proposals, sequel);
-        is_empty && self.count_votes(&[], if sequel == Sequel::Chunk { Sequel::Hart } else { sequel })
-    }
-
-    fn propose(&mut self, proposals: Proposals, sequel: Sequel) {
-        let epoch = self.guest.node.epoch;
-        self.guest.node.count(Count::VoteTrips, (!proposals.is_empty()).into());
-        let ticket = self.chunker().next_ticket(epoch, proposals.len());
-        self.chunk().stage = Stage::Voting(proposals.clone(), sequel);
-        self.ask(ticket, proposals.into_iter().map(|(home, proposal)| (home, Ask::Prepare(proposal))));
-    }
-
-    /// Gives up the holds of a chunk that has found a home busy, but not its work. Says no if it should be undone.
-    fn defer(&mut self) -> bool {
-        let (ticket, chunk) = (self.chunker().ticket(), self.chunk());
-        let most = if chunk.instructions() >= SIZABLE_INSTRUCTIONS { MOST_DEFERRALS } else { 1 };
-        let is_worth_it = !chunk.is_hurried && chunk.deferrals < most;
-        let (Stage::Voting(proposals, sequel), true) = (&mut chunk.stage, is_worth_it) else { return false };
-        let homes = Vec::from_iter(proposals.keys().copied());
-        chunk.stage = Stage::Deferred(std::mem::take(proposals), *sequel);
-        chunk.deferrals += 1;
-        self.ask(ticket, homes.into_iter().map(|home| (home, Ask::Release)));
-        true
-    }
-
-    /// A deferred chunk's homes are ready, or it has been hurried.
-    fn vote_again(&mut self) {
-        match std::mem::replace(&mut self.chunk().stage, Stage::Running) {
-            Stage::Deferred(proposals, sequel) if self.chunker().are_homes_ready() => {
-                self.propose(proposals, sequel)
-            }
-            _ => {
-                self.guest.node.count(Count::BusyChunks, 1);
-                self.end(false);
-                self.follow_with(Sequel::Chunk);
-            }
-        }
-    }
-
-    /// Commits the open chunk with no vote, since the homes still hold every word that it has used.
-    fn commit_under_holds(&mut self, proposals: Proposals) {
-        self.end(true);
-        self.guest.node.count(Count::HeldChunks, 1);
-        let writing = proposals.into_iter().filter(|(_, proposal)| proposal.changes().any(|it| it.writes()));
-        let ticket = self.chunker().ticket();
-        self.ask(ticket, writing.map(|(home, proposal)| (home, Ask::Store(proposal))));
+        node.count(Count::VoteTrips, (!is_empty).into());
+        self.chunk().stage = Stage::Voting(sequel);
+        self.ask(|coordinator| coordinator.propose(node.epoch, proposals));
+        is_empty && self.count_votes(if sequel == Sequel::Chunk { Sequel::Hart } else { sequel })
     }
 
     /// Ends the holds that the vCPU has kept, if it has any.
     pub fn release(&mut self) {
-        if let Some((held, _)) = self.state.chunker.as_mut().and_then(|chunker| chunker.kept_holds.take()) {
-            let ticket = self.chunker().ticket();
-            self.ask(ticket, held.into_keys().map(|home| (home, Ask::Release)));
+        if self.state.keeps_holds() {
+            self.ask(Coordinator::release);
         }
     }
 
     /// Says whether the chunk has committed, and has ended in a spin.
-    fn count_votes(&mut self, votes: &[Answer], sequel: Sequel) -> bool {
-        let (node, commits) = (&self.guest.node, votes.iter().all(|vote| matches!(vote, Answer::Yes)));
-        let stale =
-            votes.iter().filter_map(|vote| if let Answer::Stale(lines) = vote { Some(lines) } else { None });
-        let (stale, now) = (stale.flat_map(|lines| lines.iter()), node.host_time());
-        if !commits && stale.clone().next().is_none() && self.defer() {
-            return false;
-        }
-        let Chunker { lines, conflicts, runahead, open, .. } = self.chunker();
-        if let Some(chunk) = open.as_ref().filter(|_| stale.clone().next().is_some()) {
-            runahead.handle_repeat(chunk.instructions());
-            node.count(Count::StaleChunks, 1);
-        } else if !commits {
-            node.count(Count::BusyChunks, 1);
-        }
-        for (line, bytes) in stale.clone() {
-            conflicts.on_stale(line, lines.changed_words(line, bytes), lines.used_words(line), now);
+    fn count_votes(&mut self, sequel: Sequel) -> bool {
+        let (node, verdict) = (&self.guest.node, self.coordinator().take_verdict());
+        let commits = matches!(verdict, Verdict::Yes);
+        match verdict {
+            Verdict::Yes => self.end(true),
+            Verdict::Busy if self.defer_or_vote_again() => return false,
+            Verdict::Busy => {
+                node.count(Count::BusyChunks, 1);
+                self.end(false);
+            }
+            Verdict::Stale(stale) => {
+                node.count(Count::StaleChunks, 1);
+                let (instructions, now) = (self.chunk().instructions(), node.host_time());
+                let Chunker { lines, conflicts, runahead, .. } = self.chunker();
+                runahead.handle_repeat(instructions);
+                for (line, bytes) in stale.iter().flat_map(Lines::iter) {
+                    conflicts.on_stale(line, lines.changed_words(line, bytes), lines.used_words(line), now);
+                }
+                self.end(false);
+                self.install(&stale);
+            }
         }
         if !commits {
             node.policy.placer.on_lost_chunk();
         }
-        self.end(commits);
-        let Chunker { lines, conflicts, .. } = self.chunker();
-        stale.for_each(|(line, bytes)| lines.install(line, bytes, conflicts));
         self.follow_with(if commits { sequel } else { Sequel::Chunk });
         commits && sequel == Sequel::Spin
+    }
+
+    /// A chunk that has found a home busy gives up its holds, but not its work. Says no if it should be undone.
+    fn defer_or_vote_again(&mut self) -> bool {
+        if self.coordinator().is_deferred() {
+            let is_ready = self.coordinator().are_homes_ready();
+            if is_ready {
+                self.guest.node.count(Count::VoteTrips, 1);
+                self.guest.node.count(Count::RepeatedVotes, 1);
+                self.ask(Coordinator::propose_again);
+            }
+            return is_ready;
+        }
+        let chunk = self.chunk();
+        let most = if chunk.instructions() >= SIZABLE_INSTRUCTIONS { MOST_DEFERRALS } else { 1 };
+        let is_worth_it = !chunk.is_hurried && chunk.deferrals < most;
+        if is_worth_it {
+            chunk.deferrals += 1;
+            self.ask(Coordinator::defer);
+        }
+        is_worth_it
     }
 
     /// Commits or undoes the open chunk, here and at every home that was asked to prepare it.
@@ -207,19 +185,21 @@ impl Chunks<'_> {
         if commits && node.cx.host.replays_chunks() {
             super::chunk_audit::record(self);
         }
-        let (ticket, chunk) = (self.chunker().ticket(), self.chunker().end(commits, node.host_time()));
+        let chunk = self.chunker().end(commits, node.host_time());
         if commits {
             self.state.vcpu.hart.catch_up_with(&chunk.hart);
         } else {
             node.count(Count::UndoneInstructions, chunk.instructions());
         }
         node.count(if commits { Count::Chunks } else { Count::UndoneChunks }, 1);
-        let is_sizable = chunk.instructions() >= SIZABLE_INSTRUCTIONS;
-        if let Stage::Voting(proposals, sequel) = chunk.stage {
-            let keeps_holds = commits && sequel == Sequel::Hart && !is_sizable;
-            let decision = || if commits { Ask::Commit { keeps_holds } } else { Ask::Release };
-            self.ask(ticket, proposals.keys().map(|&home| (home, decision())));
-            self.chunker().kept_holds = keeps_holds.then(|| (proposals, node.host_time() + LONGEST_HOLD));
+        match chunk.stage {
+            Stage::Voting(sequel) if commits => {
+                let keeps_holds = sequel == Sequel::Hart && chunk.instructions() < SIZABLE_INSTRUCTIONS;
+                self.ask(|coordinator| coordinator.commit(keeps_holds));
+                self.chunker().holds_until = node.host_time() + LONGEST_HOLD;
+            }
+            Stage::Voting(_) => self.ask(Coordinator::release),
+            _ => {}
         }
         for page in node.cpus.tlbs().close_chunk(self.slot) {
             guest.memory(|memory| memory.handle_revoked(page));
@@ -238,8 +218,9 @@ impl Chunks<'_> {
         }
     }
 
-    /// This node's own home comes last, so that the others work meanwhile.
-    fn ask(&self, ticket: Ticket, asks: impl Iterator<Item = (NodeId, Ask)>) {
+    /// Sends what the coordinator asks. This node's own home comes last, so that the others work meanwhile.
+    fn ask(&mut self, event: impl FnOnce(&mut Coordinator) -> Asks) {
+        let Asks(ticket, asks) = event(self.coordinator());
         let (node, vcpu, mut own) = (&self.guest.node, self.state.vcpu.id(), None);
         for (home, ask) in asks {
             if home == node.id {
@@ -254,6 +235,10 @@ impl Chunks<'_> {
             handle_ask(self.guest, (HolderId(node.id, vcpu), ticket), ask)
                 .expect("a node keeps its own rules");
         }
+    }
+
+    fn coordinator(&mut self) -> &mut Coordinator {
+        &mut self.chunker().coordinator
     }
 
     fn chunk(&mut self) -> &mut Chunk {
@@ -308,8 +293,9 @@ pub(super) fn undo_all(guest: &Dispatcher) {
                 guest.node.count(Count::CutChunks, 1);
                 Chunks { guest, slot, state }.end(false);
             }
-            Chunks { guest, slot, state }.release();
-            state.chunker.iter_mut().for_each(|chunker| _ = chunker.next_ticket(guest.node.epoch, 0));
+            if state.chunker.is_some() {
+                Chunks { guest, slot, state }.ask(Coordinator::handle_cut);
+            }
         });
         guest.route(slot, effects);
     }

@@ -132,7 +132,7 @@ impl Run<'_> {
                     self.chunk.stage = Stage::Running;
                     None
                 }
-                Stage::Voting(..) | Stage::Deferred(..) => unreachable!("a proposed chunk does not run"),
+                Stage::Voting(..) => unreachable!("a chunk that is prepared does not run"),
             };
             if let Some(need) = need {
                 return need;

@@ -12,6 +12,7 @@ use std::sync::atomic::fence;
 
 use spanvm_board::sbi::{Fence, HartSet};
 use spanvm_board::{Dma, Miss};
+use spanvm_chunks::Answer;
 use spanvm_memory::Frame;
 use spanvm_planted::planted;
 use spanvm_policy::Heuristic;
@@ -22,7 +23,6 @@ use spanvm_vcpu::{Action, Payload, VcpuMessage};
 use super::Dispatcher;
 use crate::backend::Backend;
 use crate::checkpoint::{Effect, Event, InFlight, Saved, SavedState};
-use crate::chunker::Answer;
 use crate::devices::Wiring;
 use crate::memory::{Call, Requester, Wake};
 use crate::node::Crossing;

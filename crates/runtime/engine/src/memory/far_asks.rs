@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Acquire;
 use std::sync::atomic::fence;
 
 use smallvec::SmallVec;
-use spanvm_chunks::{Change, FarPage, FarPages, Proposal, Request, Vote};
+use spanvm_chunks::{Answer, Ask, Change, FarPage, FarPages, LineWords, Lines, Proposal, Request, Vote};
 use spanvm_coherence::HolderId;
 use spanvm_planted::planted;
 use spanvm_sync::Mutex;
@@ -16,7 +16,6 @@ use spanvm_units::{Access, Epoch, LineNumber, NodeId};
 
 use super::far::Content;
 use super::{Call, MOST_SHARDS};
-use crate::chunker::{Answer, Ask, Lines};
 use crate::node::LocalNode;
 use crate::wire::Refused;
 
@@ -137,7 +136,7 @@ impl Call<'_> {
 
     /// A line of a far page, which may be stale or torn. The second look shows that its frame had not gone to another page.
     #[inline]
-    fn look_at(&self, line: LineNumber, access: Access) -> Option<spanvm_chunks::LineWords> {
+    fn look_at(&self, line: LineNumber, access: Access) -> Option<LineWords> {
         let pages = &self.memory.common.far.pages;
         let content = pages.for_access(line.page(), access)?;
         let words = content.read(line);

@@ -4,7 +4,7 @@
 //! take an interrupt.
 
 use spanvm_board::sbi::Fence;
-use spanvm_chunks::Ticket;
+use spanvm_chunks::{Answer, Ticket};
 use spanvm_cpu::Exit;
 use spanvm_planted::{planted, strikes};
 use spanvm_policy::{Cpu, History};
@@ -15,7 +15,7 @@ use spanvm_vcpu::{Action, Payload, Vcpu, VcpuMessage};
 use super::loan::{LoanStep, Loans};
 use super::pins::Pins;
 use crate::backend::{Backend, Serial, Stop, VcpuContext, observe};
-use crate::chunker::{Answer, Chunker, Stage};
+use crate::chunker::{Chunker, Stage};
 use crate::node::LocalNode;
 use crate::probe::{Clues, Probe, Subject};
 use crate::scheduler::{Rank, Task};
@@ -150,7 +150,7 @@ impl VcpuState {
     }
 
     pub fn keeps_holds(&self) -> bool {
-        self.chunker.as_ref().is_some_and(|chunker| chunker.kept_holds.is_some())
+        self.chunker.as_ref().is_some_and(|chunker| chunker.coordinator.keeps_holds())
     }
 
     pub fn awaits_homes(&self) -> bool {
@@ -236,7 +236,7 @@ impl VcpuState {
         };
         match request {
             Request::Answer(ticket, answer) => {
-                _ = self.chunker.as_mut().map(|it| it.handle_answer(ticket, answer))
+                _ = self.chunker.as_mut().map(|it| it.coordinator.handle_answer(ticket, answer))
             }
             Request::EndChunk => {}
             Request::Deliver(Payload::Interrupt { .. })
@@ -355,7 +355,11 @@ impl VcpuState {
     /// What it lacks, if it waits for memory.
     fn awaited(&self) -> Awaited {
         match (self.parked, self.chunk_stage()) {
-            (Some(Wait::Homes), None | Some(Stage::Deferred(..))) => Awaited::BusyHome,
+            (Some(Wait::Homes), _)
+                if self.chunker.as_ref().is_some_and(|it| !it.coordinator.awaits_answers()) =>
+            {
+                Awaited::BusyHome
+            }
             (Some(Wait::Homes), Some(Stage::Voting(..))) => Awaited::Vote,
             (Some(Wait::Homes), _) if self.awaits_batch() => Awaited::Batch,
             (Some(Wait::Homes), _) => Awaited::Line,

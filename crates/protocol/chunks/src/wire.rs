@@ -4,16 +4,22 @@ use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
-use spanvm_chunks::{Proposal, plain};
-use spanvm_memory::LineBytes;
-use spanvm_units::{Access, LineNumber};
+use spanvm_units::{Access, LINE_BYTES, LineNumber};
 
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Ask {
+use crate::{Proposal, plain};
+
+type LineBytes = [u8; LINE_BYTES];
+
+/// From a vCPU to a home.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Ask {
     /// Each line with what the vCPU is likely to do to it.
     Peek(#[serde(with = "wanted_lines")] Vec<(LineNumber, Access)>),
+    /// Asks for a vote.
     Prepare(Arc<Proposal>),
+    /// Every home has said yes.
     Commit {
+        /// Whether the holds last until a `Release`.
         keeps_holds: bool,
     },
     /// A later chunk has committed under those holds.
@@ -22,12 +28,16 @@ pub(crate) enum Ask {
     Release,
 }
 
+/// From a home to a vCPU.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Answer {
+pub enum Answer {
+    /// The lines that were asked for.
     Peeked(Lines),
+    /// The proposal's words are held.
     Yes,
     /// With the lines that are not as the chunk saw them, unless they have changed back.
     Stale(Lines),
+    /// Something is in the proposal's way.
     Busy,
     /// What made the home busy has gone.
     Ready,
@@ -35,7 +45,7 @@ pub(crate) enum Answer {
 
 /// Some lines, with their content.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Lines(#[serde(with = "plain")] Vec<Line>);
+pub struct Lines(#[serde(with = "plain")] Vec<Line>);
 
 #[derive(Clone, Copy, Debug, Pod, Zeroable, Deserialize)]
 #[repr(C)]
@@ -46,6 +56,7 @@ struct Line {
 }
 
 impl Lines {
+    /// Each, in the order in which they were asked for.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (LineNumber, &LineBytes)> + Clone {
         self.0.iter().map(|line| (LineNumber(line.number), &line.content))
     }
@@ -60,8 +71,9 @@ impl FromIterator<(LineNumber, LineBytes)> for Lines {
 /// Each line is one number, whose lowest bit is set for writing.
 mod wanted_lines {
     use serde::{Deserializer, Serializer};
-    use spanvm_chunks::plain;
     use spanvm_units::{Access, LineNumber};
+
+    use crate::plain;
 
     pub fn serialize<S: Serializer>(lines: &[(LineNumber, Access)], to: S) -> Result<S::Ok, S::Error> {
         let pack = |&(line, access): &(LineNumber, Access)| line.0 << 1 | u64::from(access == Access::Write);
