@@ -54,7 +54,9 @@ pub(crate) struct Move {
 
 impl Planner {
     pub fn new(first: &View) -> Self {
-        let next_stripe = first.stripes.iter().map(|stripe| stripe.id.next()).max().unwrap_or_default();
+        let broken = first.degraded.iter().chain(first.inheritances.iter().map(|it| &it.from));
+        let stripes = first.stripes.iter().map(|stripe| stripe.id).chain(broken.map(|it| it.stripe));
+        let next_stripe = stripes.map(|id| id.next()).max().unwrap_or_default();
         let (mut owners, hub) = (ids(&first.members), hub::hub_of(first).filter(|_| first.is_held()));
         owners.sort_by_key(|&node| Some(node) != hub);
         let mut planner = Self {

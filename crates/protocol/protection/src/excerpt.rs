@@ -11,7 +11,7 @@ use crate::{Delta, Violation};
 const MOST_ROWS: usize = BIN_ROWS;
 
 /// What one column of a home store is a part of.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Holding {
     /// A slab that the node is the home of.
     Slab(SlabId),

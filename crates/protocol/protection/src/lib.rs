@@ -2,7 +2,8 @@
 //!
 //! [`Epochs`] is a node's progress through cut, stage and commit, and [`Pace`] says how much an epoch may
 //! hold. A [`HomeStore`] keeps one shard of the node's lasting memory: its home pages, their undo, and the
-//! parity that it holds for others. [`Checkpoints`] keeps the rest of the guest: vCPUs and devices.
+//! parity that it holds for others. [`Checkpoints`] keeps the rest of the guest: vCPUs and devices. The [`redo`] log
+//! keeps all of that on disk.
 
 mod changes;
 mod checkpoints;
@@ -16,6 +17,7 @@ mod logged_column;
 mod pace;
 mod parity;
 mod piece;
+pub mod redo;
 mod repair;
 mod room;
 mod scratch;

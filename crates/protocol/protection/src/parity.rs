@@ -67,6 +67,11 @@ impl Parities {
         self.sums.insert(parity.stripe, sum);
     }
 
+    /// Takes these slabs' changes even if no sum here includes them.
+    pub fn expect_any(&mut self, slabs: impl Iterator<Item = SlabId>) {
+        slabs.for_each(|slab| _ = self.terms.entry(slab).or_default());
+    }
+
     /// A slab's part in a stripe whose parity is here.
     pub fn term(&self, stripe: StripeId, slab: SlabId) -> Option<Term> {
         let terms = self.terms.get(&slab).filter(|_| self.sums.contains_key(&stripe))?;
@@ -110,6 +115,12 @@ impl Parities {
         if epoch > self.committed {
             (self.committed, self.are_due) = (epoch, !self.messages.is_empty());
         }
+    }
+
+    /// Puts in the messages that wait, which a replay knows to have committed.
+    pub fn put_in_at_once(&mut self) {
+        self.are_due = !self.messages.is_empty();
+        self.update(Piece::WHOLE);
     }
 
     /// Puts in some of the messages that are due, and says whether any are left.

@@ -38,9 +38,13 @@ struct Sink {
     read_rows: usize,
 }
 
-/// Each slab's sinks, in the order of their holders.
 #[derive(Debug, Default)]
-pub(crate) struct Sinks(FxHashMap<SlabId, Vec<Sink>>);
+pub(crate) struct Sinks {
+    /// In the order of their holders.
+    by_slab: FxHashMap<SlabId, Vec<Sink>>,
+    /// The home itself, if it keeps a redo log.
+    pub log: Option<NodeId>,
+}
 
 /// What an epoch that is being staged has yet to send.
 #[derive(Debug)]
@@ -66,36 +70,36 @@ impl Sinks {
             add(parity.stripe, &parity.slabs, parity.holder, Standing::Degraded);
         }
         sinks.values_mut().for_each(|sinks| sinks.sort_by_key(|sink| sink.holder));
-        Self(sinks)
+        Self { by_slab: sinks, log: None }
     }
 
     pub fn forget(&mut self, standing: Standing) {
-        let sinks = self.0.values_mut().flatten().filter(|sink| sink.standing == standing);
+        let sinks = self.by_slab.values_mut().flatten().filter(|sink| sink.standing == standing);
         sinks.for_each(|sink| sink.standing = Standing::Dropped);
     }
 
     pub fn contains(&self, slab: SlabId, stripe: StripeId, holder: NodeId) -> bool {
-        self.0.get(&slab).into_iter().flatten().any(|it| (it.stripe, it.holder) == (stripe, holder))
+        self.by_slab.get(&slab).into_iter().flatten().any(|it| (it.stripe, it.holder) == (stripe, holder))
     }
 
     pub fn handle_read(&mut self, slab: SlabId, stripe: StripeId, holder: NodeId, rows: usize) {
-        let sinks = self.0.get_mut(&slab).into_iter().flatten();
+        let sinks = self.by_slab.get_mut(&slab).into_iter().flatten();
         sinks.filter(|it| (it.stripe, it.holder) == (stripe, holder)).for_each(|sink| sink.read_rows = rows);
     }
 
     /// For each new parity of each slab, the first row that its holder has yet to read.
     pub fn unread(&self) -> impl Iterator<Item = (SlabId, usize)> {
-        let all = self.0.iter().flat_map(|(&slab, sinks)| sinks.iter().map(move |sink| (slab, sink)));
+        let all = self.by_slab.iter().flat_map(|(&slab, sinks)| sinks.iter().map(move |sink| (slab, sink)));
         all.filter(|(_, sink)| sink.standing == Standing::New).map(|(slab, sink)| (slab, sink.read_rows))
     }
 
     /// A node with several parities of a slab is sent each change once, and applies it to all of them.
     fn holders(&self, slab: SlabId) -> impl Iterator<Item = NodeId> {
-        let sinks = self.0.get(&slab).map_or(&[][..], Vec::as_slice);
+        let sinks = self.by_slab.get(&slab).map_or(&[][..], Vec::as_slice);
         let by_holder = sinks.chunk_by(|a, b| a.holder == b.holder);
         let holders = by_holder
             .filter_map(|same| Some(same.iter().find(|it| it.standing != Standing::Dropped)?.holder));
-        holders.filter(|_| !strikes("dropped-delta", 10))
+        holders.filter(|_| !strikes("dropped-delta", 10)).chain(self.log)
     }
 }
 

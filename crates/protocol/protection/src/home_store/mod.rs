@@ -4,6 +4,7 @@
 //! is complete or [under repair](crate::repair).
 
 mod reading;
+mod redo;
 mod views;
 
 use std::collections::BTreeMap;

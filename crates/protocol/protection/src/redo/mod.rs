@@ -1,0 +1,34 @@
+//! The redo log: what a node appends to its folder, so that the guest outlives a loss of power on every node.
+//!
+//! A log holds some *columns*: the node's slabs, and its XOR parities. Each epoch adds a *batch*, which counts only once its
+//! [`Record::Commit`] follows. A batch has the deltas that the node has made or received, its checkpoints, and some rows of a
+//! *sweep*. The sweep copies every column once in each *lap*, so a replay begins where the last whole lap did.
+//!
+//! A commit is a *restore point* of a log that has every slab of its node, or the XOR that the slab is being rebuilt from. The
+//! *durable mark* is the last commit that every member has synced as one. Output waits for it, and so does the freeing of segments.
+//!
+//! | File | |
+//! |---|---|
+//! | `record` | What is in a log, and its bytes. |
+//! | `sweep` | Which columns a log has, and which rows come next. |
+//! | `writer` | One node's log, as things for its disk to do. |
+//! | `marks` | How the members agree on the durable mark. |
+//! | `survey` | What a folder holds after a power cut. |
+//! | `recovery` | The commit that the folders can go on from. |
+//! | `replay` | One node's memory as of that commit. |
+
+mod marks;
+mod record;
+mod recovery;
+mod replay;
+mod survey;
+mod sweep;
+mod writer;
+
+pub use marks::News;
+pub use record::{Commit, Decoder, Encoder, Header, Link, Point, Record, Rows, SegmentId};
+pub use recovery::{Recovery, Unrecoverable};
+pub use replay::{Replay, ReplayError, Replayed};
+pub use survey::{Origin, Survey};
+pub use sweep::{Request, Swept};
+pub use writer::{Io, Tuning, Writer};

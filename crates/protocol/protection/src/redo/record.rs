@@ -1,0 +1,166 @@
+//! What is in a log, and its bytes.
+//!
+//! A log is numbered *segments*, each a file that is only appended to. A segment is a [`Header`] and then whole batches, but for
+//! its tail. Each record has its length, and a checksum of all that its segment has up to there. So a hole or a torn write ends the
+//! segment, whatever has reached the disk behind it.
+//!
+//! This file is part of the wire format: see `make protocol`.
+
+use std::collections::BTreeSet;
+use std::io::{self, Read};
+use std::sync::Arc;
+
+use crc32fast::Hasher;
+use serde::{Deserialize, Serialize};
+use spanvm_units::{Epoch, NodeId, PageNumber, View, ViewId};
+
+use crate::{Changes, Holding, Message};
+
+const LENGTH_BYTES: usize = 4;
+const CHECKSUM_BYTES: usize = 4;
+
+/// A segment's number in its folder. None is used twice, even by another life of the node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SegmentId(pub u64);
+
+/// A commit. An epoch's number alone would not do, since a resume takes some commits back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Point {
+    /// The view in which it committed.
+    pub view: ViewId,
+    /// The epoch.
+    pub epoch: Epoch,
+}
+
+/// Where a commit is in a log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Link {
+    /// The segment that has its record.
+    pub segment: SegmentId,
+    /// The commit.
+    pub point: Point,
+}
+
+/// The start of a segment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    /// Its number.
+    pub segment: SegmentId,
+    /// The member that wrote it.
+    pub node: NodeId,
+    /// The view that it begins in.
+    pub view: Arc<View>,
+    /// The commit that it goes on from, unless it begins a log. Whatever follows that commit in its own segment is void.
+    pub follows: Option<Link>,
+}
+
+/// A range of one shard's column, as of the commit before its batch. A row that is left out is zero, and has no frame.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rows {
+    pub(crate) shard: u32,
+    pub(crate) holding: Holding,
+    pub(crate) first: usize,
+    pub(crate) end: usize,
+    /// Each under the number that its row has in the first slab.
+    pub(crate) content: Changes,
+}
+
+/// The end of a batch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    /// The commit.
+    pub point: Point,
+    /// The segment with which its replay begins, if it is a restore point.
+    pub base: Option<SegmentId>,
+    /// The columns that such a replay yields.
+    pub columns: BTreeSet<Holding>,
+    /// The last durable mark that the node knew of.
+    pub mark: Point,
+}
+
+/// One entry of a log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Record {
+    /// A segment begins.
+    Header(Header),
+    /// A view begins, and the open batch is void.
+    View(Arc<View>),
+    /// Deltas, as a home sent them. The log does not look into them.
+    Deltas(PageNumber, Message),
+    /// Rows of the sweep.
+    Rows(Rows),
+    /// A part of the guest that is not memory. Each batch has all that its node keeps.
+    State(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// The open batch has committed.
+    Commit(Commit),
+}
+
+/// Makes the bytes of one segment.
+#[derive(Debug, Default)]
+pub struct Encoder(Hasher);
+
+/// Reads one segment.
+#[derive(Debug)]
+pub struct Decoder<R> {
+    bytes: R,
+    checksum: Hasher,
+    buffer: Vec<u8>,
+}
+
+impl SegmentId {
+    /// The one after this.
+    #[must_use]
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+impl Record {
+    /// How much of a segment it takes. This reads no delta and no row.
+    pub fn bytes(&self) -> usize {
+        let body = postcard::serialize_with_flavor(self, postcard::ser_flavors::Size::default());
+        LENGTH_BYTES + body.expect("a record can be encoded") + CHECKSUM_BYTES
+    }
+}
+
+impl Encoder {
+    /// Appends the segment's next record to a buffer.
+    pub fn encode(&mut self, record: &Record, out: &mut Vec<u8>) {
+        let start = out.len();
+        let length = u32::try_from(record.bytes() - LENGTH_BYTES - CHECKSUM_BYTES);
+        out.extend_from_slice(&length.expect("a record is under 4 GiB").to_le_bytes());
+        postcard::to_io(record, &mut *out).expect("a record can be encoded");
+        self.0.update(&out[start..]);
+        out.extend_from_slice(&self.0.clone().finalize().to_le_bytes());
+    }
+}
+
+impl<R: Read> Decoder<R> {
+    /// One that starts at a segment's first byte.
+    pub fn new(bytes: R) -> Self {
+        Self { bytes, checksum: Hasher::new(), buffer: Vec::new() }
+    }
+
+    /// The next record, unless the sound part of the segment has ended.
+    ///
+    /// A disk that cannot be read, or a sound record of another format, is an error and not an end: what follows may have been synced.
+    pub fn read(&mut self) -> io::Result<Option<Record>> {
+        self.buffer.clear();
+        let Some(&length) = self.fill(LENGTH_BYTES)?.first_chunk() else { return Ok(None) };
+        let end = LENGTH_BYTES + u32::from_le_bytes(length) as usize;
+        self.fill(end - LENGTH_BYTES + CHECKSUM_BYTES)?;
+        let Some((framed, checksum)) = self.buffer.split_at_checked(end) else { return Ok(None) };
+        self.checksum.update(framed);
+        if checksum != self.checksum.clone().finalize().to_le_bytes() {
+            return Ok(None);
+        }
+        let record = postcard::from_bytes(&framed[LENGTH_BYTES..]);
+        record.map(Some).map_err(|why| io::Error::new(io::ErrorKind::InvalidData, why))
+    }
+
+    /// Memory is taken as the bytes arrive, never on the word of a length.
+    fn fill(&mut self, bytes: usize) -> io::Result<&[u8]> {
+        self.bytes.by_ref().take(bytes as u64).read_to_end(&mut self.buffer)?;
+        Ok(&self.buffer)
+    }
+}

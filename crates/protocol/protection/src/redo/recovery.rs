@@ -1,0 +1,119 @@
+//! The commit that some folders can go on from.
+//!
+//! Output may have left for any commit, unless the log of one of its members is here and lacks it. So the guest goes on from the newest
+//! commit that no such log lacks, or not at all. An older one may have all of its folders, as when one node died before the rest, and
+//! is never taken. A log that lacks even a recorded mark has been damaged or put back, and counts as missing.
+//!
+//! The result is a held view, as if the guest had been suspended at that commit with only what the logs have.
+
+use std::collections::BTreeSet;
+
+use spanvm_planted::planted;
+use spanvm_units::{Inheritance, NodeId, Resume, SlabId, View};
+
+use super::{Origin, Point, Survey};
+use crate::Holding;
+
+/// How a guest goes on from its logs.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Recovery {
+    /// The commit.
+    pub point: Point,
+    /// A held view that starts from it. Its number is above all in the folders.
+    ///
+    /// Its replicas are those with which the commit's view began. Only their own seals can say which are good now.
+    pub held: View,
+    /// The folders to replay, by their positions among the surveys.
+    pub origins: Vec<(usize, Origin)>,
+    /// The member that has none. Membership must say whether the guest can do without it.
+    pub lost: Option<NodeId>,
+}
+
+/// Why it cannot. More folders may change that.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unrecoverable {
+    /// No commit was durable.
+    #[error("the logs have no commit in common")]
+    NoCommit,
+    /// What there is would contradict the guest's output.
+    #[error("the logs are older than epoch {}, whose output may have been seen", .0.epoch)]
+    Stale(Point),
+    /// Two are missing, or one while a lost node's slabs were being rebuilt.
+    #[error("the logs of nodes {:?} are missing or damaged", Vec::from_iter(.0.iter().map(|node| node.0)))]
+    Missing(Vec<NodeId>),
+}
+
+impl Recovery {
+    /// Judges the folders that are at hand. `shown` is a durable mark that is known from elsewhere, or the default.
+    pub fn choose(surveys: &[Survey], shown: Point) -> Result<Self, Unrecoverable> {
+        let floor = surveys.iter().map(|survey| survey.mark).fold(shown, Point::max);
+        let is_sound = |survey: &Survey| {
+            floor == Point::default()
+                || survey.lives.values().any(|&first| first > floor.view)
+                || survey.points().rev().take_while(|&it| it >= floor).any(|it| survey.origin(it).is_some())
+        };
+        let sound = Vec::from_iter(surveys.iter().enumerate().filter(|(_, survey)| is_sound(survey)));
+        let points = BTreeSet::from_iter(sound.iter().flat_map(|(_, survey)| survey.points()));
+
+        for &point in points.range(floor..).rev() {
+            let mut origins =
+                Vec::from_iter(sound.iter().filter_map(|&(at, it)| Some((at, it.origin(point)?))));
+            // A folder may have been copied.
+            origins.sort_by_key(|(_, origin)| origin.node);
+            origins.dedup_by_key(|(_, origin)| origin.node);
+            let Some((_, Origin { view, .. })) = origins.first() else { continue };
+            let has_origin = |node: &NodeId| origins.iter().any(|(_, origin)| origin.node == *node);
+            let lacking = Vec::from_iter(view.members.iter().map(|it| it.id).filter(|it| !has_origin(it)));
+            let is_here = |node: &NodeId| sound.iter().any(|(_, survey)| survey.lives.contains_key(node));
+            if point > floor && lacking.iter().any(is_here) {
+                continue;
+            }
+
+            let mut held = held_view(view, point, &origins, &lacking);
+            held.id = surveys.iter().map(|survey| survey.last_view).fold(point.view, Ord::max).next();
+            if lacking.len() + usize::from(!held.inheritances.is_empty()) <= 1 {
+                return Ok(Self { point, held, lost: lacking.first().copied(), origins });
+            } else if !planted("older-commit") {
+                return Err(Unrecoverable::Missing(lacking));
+            }
+        }
+        Err(if floor == Point::default() { Unrecoverable::NoCommit } else { Unrecoverable::Stale(floor) })
+    }
+}
+
+/// A lost member is taken to have had all of its columns, since none of them is read.
+fn held_view(view: &View, point: Point, origins: &[(usize, Origin)], lost: &[NodeId]) -> View {
+    let has = |node: NodeId, holding: Holding| {
+        lost.contains(&node) || origins.iter().any(|(_, it)| it.node == node && it.columns.contains(&holding))
+    };
+    let is_unbuilt = |it: &&Inheritance| !has(it.from.holder, Holding::Slab(it.slab));
+    let inheritances = Vec::from_iter(view.inheritances.iter().filter(is_unbuilt).cloned());
+
+    // A move is given up. Its stripes are the newer ones, and are made for other homes.
+    let (mut stripes, mut covered) = (view.stripes.clone(), BTreeSet::<SlabId>::new());
+    stripes.sort_by_key(|stripe| stripe.id);
+    stripes.retain(|stripe| {
+        let is_kept =
+            stripe.is_spread_over(&view.homes) && !stripe.slabs.iter().any(|it| covered.contains(it));
+        if is_kept {
+            covered.extend(&stripe.slabs);
+        }
+        is_kept
+    });
+    for stripe in &mut stripes {
+        let has_unbuilt_slab = inheritances.iter().any(|it| stripe.slabs.contains(&it.slab));
+        stripe.seeded = has(stripe.holder, Holding::Parity(stripe.id)) && !has_unbuilt_slab;
+        if stripe.seeded {
+            stripe.second_holder = None;
+        }
+    }
+
+    let resume = Resume {
+        epoch: point.epoch,
+        vcpu_sources: view.hosts.clone(),
+        devices_source: view.devices,
+        is_held: true,
+        failovers: view.resume.as_ref().map_or(0, |resume| resume.failovers),
+    };
+    View { stripes, inheritances, degraded: Vec::new(), resume: Some(resume), ..view.clone() }
+}

@@ -1,0 +1,99 @@
+//! What a folder holds after a power cut.
+//!
+//! A restore point counts only if each segment of its replay is there, as far as the commit that the next one goes on from. Segments
+//! that were not synced reach the disk in any order, so a commit's own record proves nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, Read};
+use std::sync::Arc;
+
+use spanvm_units::{NodeId, View, ViewId};
+
+use super::{Commit, Decoder, Link, Point, Record, SegmentId};
+use crate::Holding;
+
+/// The commits in one folder's segments.
+#[derive(Debug, Default)]
+pub struct Survey {
+    follows: BTreeMap<SegmentId, Option<Link>>,
+    commits: BTreeMap<Point, Entry>,
+    /// The members that the folder has served, each with the first view in which it still shows that.
+    pub(super) lives: BTreeMap<NodeId, ViewId>,
+    /// The newest durable mark on record.
+    pub(super) mark: Point,
+    pub(super) last_view: ViewId,
+}
+
+#[derive(Debug)]
+struct Entry {
+    segment: SegmentId,
+    node: NodeId,
+    view: Arc<View>,
+    commit: Commit,
+}
+
+/// A restore point of one log, and how to replay it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Origin {
+    /// The member that wrote it.
+    pub node: NodeId,
+    /// The view in which it committed.
+    pub view: Arc<View>,
+    /// The segments to replay, each with the last commit that counts in it.
+    pub links: Vec<Link>,
+    pub(super) columns: BTreeSet<Holding>,
+}
+
+impl Survey {
+    /// Reads a segment. They may come in any order.
+    pub fn add_segment(&mut self, segment: SegmentId, bytes: impl Read) -> io::Result<()> {
+        let mut records = Decoder::new(bytes);
+        let Some(Record::Header(header)) = records.read()? else { return Ok(()) };
+        if header.segment != segment || header.follows.is_some_and(|link| link.segment >= segment) {
+            return Ok(());
+        }
+        let (node, mut view) = (header.node, header.view);
+        self.follows.insert(segment, header.follows);
+        self.lives.entry(node).and_modify(|first| *first = view.id.min(*first)).or_insert(view.id);
+        while let Some(record) = records.read()? {
+            match record {
+                Record::View(next) => view = next,
+                Record::Commit(commit) => {
+                    self.mark = self.mark.max(commit.mark);
+                    self.commits.insert(commit.point, Entry { segment, node, view: view.clone(), commit });
+                }
+                _ => {}
+            }
+        }
+        self.last_view = self.last_view.max(view.id);
+        Ok(())
+    }
+
+    /// How to replay a commit, if it is a restore point here.
+    pub fn origin(&self, point: Point) -> Option<Origin> {
+        let Entry { segment, node, view, commit } = self.commits.get(&point)?;
+        let (base, mut links) = (commit.base?, vec![Link { segment: *segment, point }]);
+        while let Some(later) = links.last().filter(|link| link.segment != base) {
+            let link = self.follows[&later.segment]?;
+            self.commits.get(&link.point).filter(|entry| entry.segment == link.segment)?;
+            links.push(link);
+        }
+        links.reverse();
+        Some(Origin { node: *node, view: view.clone(), links, columns: commit.columns.clone() })
+    }
+
+    /// The commits that it has a record of.
+    pub(super) fn points(&self) -> impl DoubleEndedIterator<Item = Point> {
+        self.commits.keys().copied()
+    }
+}
+
+impl Origin {
+    pub(super) fn link(&self) -> Link {
+        *self.links.last().expect("a replay has a segment")
+    }
+
+    pub(super) fn base(&self) -> SegmentId {
+        self.links[0].segment
+    }
+}
