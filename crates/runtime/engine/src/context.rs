@@ -11,14 +11,14 @@ use spanvm_memory::Pool;
 use spanvm_policy::Switches;
 use spanvm_profile::{Count, Meter, Readings};
 use spanvm_sync::Mutex;
-use spanvm_units::{Access, Epoch, GuestTime, NodeId, ViewId};
+use spanvm_units::{Access, Epoch, GuestTime, NodeId, PageNumber, ViewId};
 
 use crate::clock::Clock;
 use crate::probe::Recordings;
 use crate::refusal::Refusals;
 use crate::turnover::Turnover;
 use crate::wire::Refused;
-use crate::{Counters, Host};
+use crate::{Counters, Host, RedoLog};
 
 pub(crate) struct Context {
     pub me: NodeId,
@@ -37,6 +37,7 @@ pub(crate) struct Context {
     /// A staged epoch that membership has not heard of yet. Its lock comes before the stop-the-world lock, so it must wait.
     pub report: Mutex<Option<(ViewId, Epoch, Staged)>>,
     pub refusals: Refusals,
+    pub redo: Option<Arc<RedoLog>>,
     pub epochs: AtomicU64,
     pub meter: Meter,
     pub turnover: Turnover,
@@ -59,6 +60,7 @@ impl Context {
             translator: translator.map(Arc::new),
             switches: host.switches(),
             is_audited: host.is_audited(),
+            redo: host.redo_log(),
             me,
             host,
             pool,
@@ -82,6 +84,11 @@ impl Context {
             self.refusals.note(view, from, refused);
             self.alarm.ring_now();
         }
+    }
+
+    /// Gives the redo log some deltas of the epoch that is being staged.
+    pub fn log_deltas(&self, page: PageNumber, deltas: spanvm_protection::Message) {
+        self.redo.as_ref().expect("the node keeps a log").with(|log| log.handle_deltas(page, deltas));
     }
 
     /// A clock that reads `time` now, and runs unless the guest is stopped at the gate.

@@ -10,9 +10,12 @@
 //! A client's claim shows nothing of the guest, and passes. So does the end of a guest whose disks have failed, which no repair can protect.
 //! Only a change can show that they have, so changes pass while nothing but [a good disk](Gate::AwaitsDisk) is lacking.
 //!
+//! With a [redo log](crate::redo), a commit counts here only once it is durable. That holds for the commit that a view starts from, too.
+//!
 //! Its effects must happen in the order in which it made them: a line that is raised and then lowered must not arrive the
 //! other way round. So they are not returned, but handed to the caller's [`Wiring`] while the board is still locked.
 
+use std::collections::VecDeque;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -57,6 +60,8 @@ struct State {
     /// The same as `committed`, while the gate is open.
     released: Mark,
     committed: Mark,
+    /// The marks of later cuts, each with the first epoch that had it, while they wait for the redo log.
+    undurable: VecDeque<(Epoch, Mark)>,
     at_cut: Mark,
     gate: Gate,
     /// Since when the gate has been closed.
@@ -70,15 +75,26 @@ impl Devices {
     /// Devices at power-on or as of a commit.
     pub fn new(node: &LocalNode, mut board: Board) -> Self {
         board.allow_windows(output_window_bytes(node.least_budget_bytes()));
-        let (next_disk_request, alarm, pressure) = Default::default();
-        let (committed, at_cut) = (board.mark(), board.mark());
+        let (undurable, next_disk_request, alarm, pressure) = Default::default();
+        let awaits_log = node.cx.redo.is_some() && !planted("undurable-view");
+        let (committed, at_cut) = (if awaits_log { Mark::default() } else { board.mark() }, board.mark());
         // The last view may have confirmed this input, and a client must never see that taken back.
         let released = Mark { input: committed.input, ..Mark::default() };
         let is_open = node.view.resume.is_none() || node.view.shape.tolerance.unprotected_output;
         let gate = if is_open { Gate::Open } else { Gate::AwaitsCommit };
         let closed_at = (!is_open).then(|| node.now());
-        let mut state =
-            State { board, released, committed, at_cut, gate, closed_at, next_disk_request, alarm, pressure };
+        let mut state = State {
+            board,
+            released,
+            committed,
+            undurable,
+            at_cut,
+            gate,
+            closed_at,
+            next_disk_request,
+            alarm,
+            pressure,
+        };
         state.release();
         let (is_scheduled, pins, output_waits, exchange_waits, pressing_output_waits, halt_waits) =
             Default::default();
@@ -195,10 +211,30 @@ impl Devices {
     pub fn commit(&self, node: &LocalNode, epoch: Epoch, wiring: &mut impl Wiring) {
         let state = &mut *self.state.lock();
         state.pressure.on_commit(epoch, node.now());
-        if node.is_protected() {
+        if node.is_protected() && (node.cx.redo.is_none() || planted("unsynced-output")) {
             state.committed = state.at_cut.clone();
+            state.undurable.clear();
             self.release(node, state, wiring);
         }
+    }
+
+    /// Has what the epoch that was just cut has for the world wait for the redo log, and says whether that is anything.
+    pub fn await_log(&mut self, epoch: Epoch) -> bool {
+        let State { undurable, committed, at_cut, .. } = self.state.get_mut();
+        let is_new = at_cut != undurable.back().map_or(&*committed, |(_, mark)| mark);
+        if is_new {
+            undurable.push_back((epoch, at_cut.clone()));
+        }
+        is_new
+    }
+
+    /// Every member has synced an epoch of this view.
+    pub fn handle_durable(&self, node: &LocalNode, epoch: Epoch, wiring: &mut impl Wiring) {
+        let state = &mut *self.state.lock();
+        while let Some((_, mark)) = state.undurable.pop_front_if(|(first, _)| *first <= epoch) {
+            state.committed = mark;
+        }
+        self.release(node, state, wiring);
     }
 
     /// The log has said whether output may leave.

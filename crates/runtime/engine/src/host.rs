@@ -154,6 +154,14 @@ pub trait Host: Send + Sync {
     /// For whoever does.
     fn record_chunk(&self, _chunk: CommittedChunk) {}
 
+    /// The node's redo log, if it keeps one. Every node must give the same answer.
+    ///
+    /// With logs, a guest outlives a loss of power on all nodes. Only the simulator keeps them, until real nodes can resume
+    /// from one and give up a bad disk's: see `journal/redo-log.md`.
+    fn redo_log(&self) -> Option<std::sync::Arc<crate::RedoLog>> {
+        None
+    }
+
     /// The node is entering a view, which the disks must serve from now on. If it is a [claimant](View::claimants), it later
     /// calls [`Engine::handle_claim`](crate::Engine::handle_claim).
     fn enter_view(&self, view: &View);

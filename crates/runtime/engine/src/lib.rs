@@ -10,7 +10,7 @@
 //! |---|---|---|
 //! | Routing | `engine`, `dispatch` | Gives each event to its owner, and routes the effects that come back. |
 //! | Owners | `memory`, `vcpus`, `checkpoint`, `devices`, `scouts` | Each keeps its state and its locks private, and never calls another. |
-//! | Services | `node`, `scheduler`, `backend`, `chunker`, `clock`, `gate_wait`, `wire`, `refusal` | What any owner may use: sending, time, run queues, the CPU, and policy. |
+//! | Services | `node`, `scheduler`, `backend`, `chunker`, `clock`, `gate_wait`, `wire`, `refusal`, `redo` | What any owner may use: sending, time, run queues, the CPU, and policy. |
 //!
 //! [`spanvm_sync::Level`] gives the order of all locks. Methods that take `&self` run on many threads at once. Those that
 //! take `&mut self` run while the world is stopped: no vCPU is running, and no message is half handled.
@@ -28,6 +28,7 @@ mod host;
 mod memory;
 mod node;
 mod probe;
+mod redo;
 mod refusal;
 mod scheduler;
 mod scouts;
@@ -36,9 +37,10 @@ mod turnover;
 mod vcpus;
 pub mod wire;
 
-pub use dispatch::{BootSpec, Share, ShareCursor, Worked, Worker};
+pub use dispatch::{BootSpec, Replaying, Share, ShareCursor, Worked, Worker};
 pub use engine::{Engine, ViewEnded};
 pub use host::{CommittedChunk, Handover, Host, LineHandover, NearPage, Translation};
 pub use probe::Recording;
+pub use redo::RedoLog;
 pub use spanvm_policy::{Heuristic, Lending, LineUse, Switches};
 pub use status::{Counters, Rollback, Status};

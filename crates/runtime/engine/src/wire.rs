@@ -54,6 +54,7 @@ pub(crate) enum Envelope<'a> {
     Guest(Stamp, #[serde(borrow)] Message<'a>),
     Membership(spanvm_membership::Message),
     Disks(#[serde(with = "serde_bytes")] &'a [u8]),
+    Redo(spanvm_protection::redo::News),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -21,7 +21,7 @@ use spanvm_units::{Epoch, GuestTime, Lane, NodeId, VcpuId};
 use spanvm_vcpu::Part;
 
 use self::markers::Markers;
-pub(crate) use self::saved::{InFlight, Saved, SavedState};
+pub(crate) use self::saved::{InFlight, Saved, SavedState, ShareRecord};
 use crate::node::{Crossing, LocalNode};
 use crate::scheduler::{Rank, Task};
 use crate::wire::{Message, Refused, encode_in_pieces};
@@ -101,6 +101,13 @@ impl Kept {
     /// Takes a part from a snapshot.
     pub fn load(&mut self, part: Part, saved: Vec<u8>) {
         self.parts.load(part, saved);
+    }
+
+    /// All that the last commit has left here.
+    fn records(&self) -> Vec<Vec<u8>> {
+        let saved = |part| Some(ShareRecord::Checkpoint(part, self.parts.committed(&part)?.to_vec()));
+        let parts = self.parts.parts().copied().filter_map(saved);
+        parts.chain([ShareRecord::Time(self.time)]).map(|record| record.encode()).collect()
     }
 }
 
@@ -274,7 +281,7 @@ impl Checkpoints {
             }
             Event::Move(from, to) => node.handle_move(from, to)?,
             Event::PeerStaged => state.count_report(node, out)?,
-            Event::Committed(epoch) => state.commit(epoch, out),
+            Event::Committed(epoch) => state.commit(node, epoch, out),
         }
         while let Some(step) = state.epochs.poll_step() {
             state.take_step(node, step, out);
@@ -329,6 +336,7 @@ impl State {
                 if let Some(part) = self.missaved_part(node) {
                     return node.refuse(node.id, &Refused::NotSavedOnce(part));
                 }
+                let whole = whole && node.cx.redo.as_ref().is_none_or(|log| log.with(|log| log.is_whole()));
                 self.is_whole = whole;
                 let staged = Staged { whole, quiesced: self.is_quiesced };
                 *node.cx.report.lock() = Some((node.view.id, epoch, staged));
@@ -388,18 +396,22 @@ impl State {
         self.reports = (self.reports + 1) % node.view.members.len();
         if self.reports == 0 {
             node.view.peers_of(node.id).for_each(|peer| node.send(peer, Message::Committed(epoch)));
-            self.commit(epoch, out);
+            self.commit(node, epoch, out);
         }
         Ok(())
     }
 
     /// A peer's message may have said so already.
-    fn commit(&mut self, epoch: Epoch, out: &mut Vec<Effect>) {
+    fn commit(&mut self, node: &LocalNode, epoch: Epoch, out: &mut Vec<Effect>) {
         if epoch > self.epochs.committed() {
             self.epochs.commit();
             assert_eq!(self.epochs.committed(), epoch, "epochs commit in order");
             self.kept.parts.commit();
             self.kept.time = self.staged_time;
+            if let Some(log) = &node.cx.redo {
+                let state = self.kept.records();
+                log.with(|log| log.handle_commit(epoch, state));
+            }
             out.push(Effect::Commit(epoch));
         }
     }

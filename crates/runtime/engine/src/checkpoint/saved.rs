@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use spanvm_board::Board;
 use spanvm_cpu::{Hart, Progress};
+use spanvm_protection::Excerpt;
 use spanvm_units::{GuestTime, VcpuId};
 use spanvm_vcpu::{Part, Payload, Vcpu, VcpuMessage};
 
@@ -21,6 +22,14 @@ pub(crate) enum SavedState {
     Devices(Box<Board>),
 }
 
+/// A piece of what a node keeps from view to view, in a share or in the redo log.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum ShareRecord {
+    Memory { shard: usize, excerpt: Excerpt },
+    Checkpoint(Part, #[serde(with = "serde_bytes")] Vec<u8>),
+    Time(GuestTime),
+}
+
 /// Work that was in flight to a part at its cut, and so [belongs in its checkpoint](crate::node::Crossing).
 pub(crate) enum InFlight<'a> {
     Message(VcpuMessage),
@@ -28,6 +37,12 @@ pub(crate) enum InFlight<'a> {
     Delegation(VcpuId, &'a Progress),
     /// How far a borrower has got with the vCPU's program.
     Loan(&'a Hart),
+}
+
+impl ShareRecord {
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a record can be encoded")
+    }
 }
 
 impl InFlight<'_> {

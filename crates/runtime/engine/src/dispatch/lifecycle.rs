@@ -168,6 +168,7 @@ impl Dispatcher {
             node,
         };
         guest.memory(|memory| memory.enter_view());
+        guest.begin_logging();
         guest
     }
 
@@ -344,6 +345,7 @@ impl Dispatcher {
         let has_exchange = self.devices.as_ref().is_some_and(Devices::exchange_waits);
         let (parts, report, is_moving) =
             (self.save_parts(), self.close_report(written_lines, has_exchange), self.node.is_move_due());
+        self.ask_for_sync(self.node.epoch);
         if is_moving {
             self.drop_waits_and_pins();
         }

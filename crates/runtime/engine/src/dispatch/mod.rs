@@ -11,6 +11,7 @@
 //! | [`lifecycle`] | Cuts and views, which concern every owner at once. |
 //! | [`inbox`] | Messages that belong to another view or epoch. |
 //! | [`share`] | What every owner keeps from view to view, into a snapshot and out of one. |
+//! | [`redo`] | The same into the redo log, and the durable mark out of it. |
 
 mod chunk;
 mod chunk_audit;
@@ -22,6 +23,7 @@ mod lifecycle;
 mod nearness;
 mod planted;
 mod prefetch;
+mod redo;
 mod scouts;
 mod share;
 mod slice;
@@ -40,6 +42,7 @@ use self::effects::DeviceWiring;
 pub(crate) use self::inbox::Inbox;
 pub use self::lifecycle::BootSpec;
 use self::lifecycle::Restoring;
+pub use self::redo::Replaying;
 pub use self::share::{Share, ShareCursor};
 use crate::backend::{Backend, WorkerContext};
 use crate::checkpoint::{Checkpoints, Event};
@@ -111,7 +114,7 @@ impl Dispatcher {
             Message::Coherence(page, message) => {
                 self.memory(|memory| memory.handle_coherence(from, stamp.epoch, page, message))
             }
-            Message::Store(page, message) => self.memory(|memory| memory.handle_store_message(page, message)),
+            Message::Store(page, message) => self.handle_store_message(page, message),
             Message::LinesForHome(vcpu, batch) => {
                 self.memory(|memory| memory.handle_lines_for_home(HolderId(from, vcpu), stamp.epoch, batch))
             }
@@ -193,6 +196,9 @@ impl Dispatcher {
 
     /// Says whether the shard has more to stage.
     fn stage_piece(&self, shard: usize) -> bool {
+        if self.sweep_piece(shard) {
+            return true;
+        }
         let window_pages = self.checkpoints.read_window_per_shard();
         let staged = self.memory(|memory| memory.stage_piece(shard, window_pages));
         staged.map(|staged| self.stage_own(Event::ShardStaged(staged))).is_none()

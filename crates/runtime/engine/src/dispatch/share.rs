@@ -5,25 +5,17 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use spanvm_membership::View;
 use spanvm_memory::Pool;
-use spanvm_protection::{Excerpt, Holding};
-use spanvm_units::{GuestTime, NodeId};
+use spanvm_protection::Holding;
+use spanvm_units::NodeId;
 use spanvm_vcpu::Part;
 
 use super::Dispatcher;
 use crate::ViewEnded;
-use crate::checkpoint::Kept;
+use crate::checkpoint::{Kept, ShareRecord};
 use crate::memory::LastingMemory;
 use crate::wire::Refused;
-
-#[derive(Serialize, Deserialize)]
-enum ShareRecord {
-    Memory { shard: usize, excerpt: Excerpt },
-    Checkpoint(Part, #[serde(with = "serde_bytes")] Vec<u8>),
-    Time(GuestTime),
-}
 
 /// How far the saving of a share has got.
 pub struct ShareCursor {
@@ -77,7 +69,7 @@ impl Dispatcher {
                 ShareRecord::Memory { shard, excerpt }
             }
         };
-        Ok(Some(postcard::to_stdvec(&record).expect("a record can be encoded")))
+        Ok(Some(record.encode()))
     }
 }
 

@@ -406,6 +406,9 @@ impl Home {
     pub fn act_for_store(&mut self, node: &LocalNode, undo: &UndoBudget) {
         for action in std::mem::take(&mut self.store_actions) {
             match action {
+                protection::Action::Send(to, page, deltas) if to == node.id && deltas.is_deltas() => {
+                    node.cx.log_deltas(page, deltas)
+                }
                 protection::Action::Send(to, page, message) => {
                     node.count(Count::RepairBytesSent, message.repair_bytes());
                     node.send(to, Message::Store(page, message))

@@ -21,6 +21,7 @@ mod line_post;
 mod lines;
 mod near;
 mod peek;
+mod redo;
 mod shard;
 #[cfg(test)]
 mod tests;
