@@ -1,4 +1,4 @@
-//! Builds the simulated guest, plain, with sweeps, with clearing and with a program, the guest with threads, and the guest of the tests of fairness.
+//! Builds the simulated guest, plain, with sweeps, with clearing, with a program and with devices, the guest with threads, and the guest of the tests of fairness.
 
 use std::env;
 use std::path::PathBuf;
@@ -10,6 +10,7 @@ fn main() {
     build("sweeping.elf", &["-DSWEEPS=1", "guest/guest.c"]);
     build("clearing.elf", &["-DSWEEPS=0", "-DCLEARS", "guest/guest.c"]);
     build("scattering.elf", &["-DSWEEPS=0", "-DSCATTERS", "guest/guest.c"]);
+    build("exchanging.elf", &["-DSWEEPS=0", "-DEXCHANGES", "guest/guest.c"]);
     build("threads.elf", &["-DCALLS=0", "-fno-jump-tables", "guest/threads.c"]);
     build("calling.elf", &["-DCALLS=1", "-fno-jump-tables", "guest/threads.c"]);
     build("trapping.elf", &["-DCALLS=0", "-DTRAPS", "-fno-jump-tables", "guest/threads.c"]);

@@ -6,6 +6,9 @@
 // Page 0 is this code and page 1 the plan. Then comes a stack page for each vCPU, the shared pages, and any that are cleared.
 
 #include "machine.h"
+#ifdef EXCHANGES
+#include "exchange.h"
+#endif
 
 enum { PAGE = 4096, MAX_VCPUS = 16, MAX_SHARED = 128, VECTORS = 8, SWEPT_PAGES = 12, STEPS_PER_SWEEP = 40 };
 enum { CLEARED_PAGES = 96, CLEARED_AT_ONCE = 8 };
@@ -31,6 +34,9 @@ struct vcpu {
 #endif
 #ifdef CLEARS
     uint32_t since_clearing[CLEARED_PAGES];
+#endif
+#ifdef EXCHANGES
+    struct exchange exchange;
 #endif
 };
 
@@ -238,6 +244,9 @@ void run(uint64_t id) {
 #endif
 #ifdef CLEARS
         clear(me, steps);
+#endif
+#ifdef EXCHANGES
+        if (id == 0) exchange(&me->exchange, below(me, 2 * SECTORS));
 #endif
         plan->contends ? contend(me) : step(me);
         if (below(me, 4) == 0) sleep(me, below(me, plan->longest_sleep));

@@ -58,9 +58,14 @@ fn boot(step: Step) -> Node {
     let setup =
         Setup { faults: Faults::Network, work: Work::Mixed, cores: Cores::One, frames: Frames::Plenty };
     let clock = Skew { ahead: Duration::ZERO, rate: 1.0 };
-    Node::new(me, clock, setup, Default::default(), usize::MAX, Duration::ZERO, |host, pool| {
-        Engine::boot(me.id, host, pool, &spec, &segments)
-    })
+    Node::on(
+        Node::host(me, setup, Default::default(), usize::MAX, None),
+        me,
+        clock,
+        setup,
+        Duration::ZERO,
+        |host, pool| Engine::boot(me.id, host, pool, &spec, &segments),
+    )
 }
 
 fn assert_gets_its_share(step: Step) {

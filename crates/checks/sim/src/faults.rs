@@ -62,6 +62,7 @@ impl Nemesis {
             Faults::Network | Faults::Pairs => 0,
             Faults::All | Faults::Survivable => rng.random_range(1..=6),
             Faults::Late | Faults::InRepair | Faults::SecondParity => rng.random_range(2..=8),
+            Faults::Power | Faults::PowerAndAll | Faults::Suspensions => rng.random_range(3..=10),
             Faults::Promised => rng.random_range(4..=12),
         };
         let (disturbances, last_fault_at, may_have_lost_two) = Default::default();
@@ -74,6 +75,16 @@ impl Nemesis {
             no_view_before: Duration::ZERO,
         }
     }
+
+    /// Says whether the run has another fault left, and counts it.
+    pub fn take_fault(&mut self) -> bool {
+        self.faults_left.checked_sub(1).map(|left| self.faults_left = left).is_some()
+    }
+
+    pub fn new_id(&mut self) -> NodeId {
+        self.last_id = self.last_id.next();
+        self.last_id
+    }
 }
 
 impl World {
@@ -84,6 +95,7 @@ impl World {
 
     pub fn handle_new_view(&mut self, has_lost_member: bool) {
         let faults = self.scenario.setup.faults;
+        self.aim_at_view(has_lost_member);
         if faults == Faults::Pairs {
             self.plan_second_crash();
         } else if faults == Faults::SecondParity
@@ -150,6 +162,9 @@ impl World {
             return self.crash();
         }
         self.plan_fault();
+        if self.strike_power() {
+            return;
+        }
         let Some(victim) = self.any_member() else { return };
         let others: Vec<NodeId> = self.nodes.keys().copied().filter(|&id| id != victim).collect();
         let Some(&other) = others.choose(&mut self.rng) else { return };
@@ -159,9 +174,14 @@ impl World {
         let both_ways = |other: &NodeId| [(victim, *other), (*other, victim)];
         match self.rng.random_range(0..20) {
             0..6 => self.inject(Fault::SurvivableCrash),
-            6 if matches!(self.scenario.setup.faults, Faults::Survivable | Faults::SecondParity) => {
+            6 if matches!(
+                self.scenario.setup.faults,
+                Faults::Survivable | Faults::SecondParity | Faults::Suspensions
+            ) =>
+            {
                 self.inject(Fault::SurvivableCrash)
             }
+            6 if self.scenario.setup.faults.keeps_logs() => self.inject(Fault::SurvivableCrash),
             6 => {
                 self.nemesis.may_have_lost_two |= !self.can_survive_a_crash();
                 self.crash();
@@ -257,20 +277,14 @@ impl World {
     }
 
     fn join(&mut self, like: Member) {
-        self.nemesis.last_id = self.nemesis.last_id.next();
-        let me = member(self.nemesis.last_id, like.address.port(), like.budget_pages);
+        if self.power.is_cut || self.scenario.setup.faults.stops_all_nodes() && self.is_serving(&like) {
+            return;
+        }
+        let me = member(self.nemesis.new_id(), like.address.port(), like.budget_pages);
         let me = Member { spill_pages: self.scenario.setup.frames.spill_pages(me.id), ..me };
         self.note(format!("node {} starts on server {}", me.id, me.address.port()));
-        let (clock, contacts) = (self.skewed_clock(), self.nodes.values().map(|node| node.member).collect());
-        self.add(Node::new(
-            me,
-            clock,
-            self.scenario.setup,
-            self.scenario.switches,
-            self.most_meshed(),
-            self.now,
-            |host, pool| Engine::join(me, host, pool, contacts),
-        ));
+        let contacts = self.nodes.values().map(|node| node.member).collect();
+        self.start_node(me, None, |host, pool| Engine::join(me, host, pool, contacts));
     }
 
     fn pause(&mut self, id: NodeId) {

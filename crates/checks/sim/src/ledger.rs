@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 use spanvm_board::boot::Segment;
 use spanvm_engine::{CommittedChunk, Handover, LineHandover};
 use spanvm_membership::View;
+use spanvm_protection::redo::Point;
 use spanvm_units::{Access, Epoch, LINE_BYTES, NodeId, PAGE_BYTES, PageNumber, VcpuId, ViewId, WORD_BYTES};
 
 use crate::{Violation, ensure};
@@ -72,6 +73,24 @@ impl Ledger {
         let mut pages = self.views.last_key_value().expect("there is a first view").1.clone();
         pages.values_mut().for_each(|page| page.roll_back(commit));
         self.views.insert(view, pages);
+    }
+
+    /// The guest resumes from a commit, which need not be of the last view.
+    pub fn go_back(&mut self, held: ViewId, commit: Point) {
+        let mut pages = self.views[&commit.view].clone();
+        pages.values_mut().for_each(|page| page.roll_back(commit.epoch));
+        self.views.insert(held, pages);
+    }
+
+    /// Every page as a commit left it.
+    pub fn ram_at(&self, commit: Point) -> Vec<Vec<u8>> {
+        let pages = &self.views[&commit.view];
+        let at_commit = |number| {
+            let mut page = pages[&PageNumber(number)].clone();
+            page.roll_back(commit.epoch);
+            page.latest.into_flattened()
+        };
+        (0..pages.len() as u32).map(at_commit).collect()
     }
 
     pub fn check(&mut self, node: NodeId, handover: &Handover, bytes: &[u8]) -> Result<(), Violation> {

@@ -14,6 +14,7 @@ mod network;
 mod node;
 mod operator;
 mod pairs;
+mod power;
 mod promised;
 mod replay;
 mod scenario;
@@ -138,6 +139,30 @@ pub struct Coverage {
     pub temporary_frames: u64,
     /// And for good.
     pub promotions: u64,
+    /// Suspensions that were finished.
+    pub suspensions: u64,
+    /// Times that a guest came back, from shares or from logs.
+    pub resumes: u64,
+    /// Of those, the ones that lacked a member's folder.
+    pub resumes_without_a_folder: u64,
+    /// And the ones in which a lost slab was still only in its parity.
+    pub resumes_in_repair: u64,
+    /// Views that rebuilt a slab from a second parity, which no log has.
+    pub unlogged_rebuilds: u64,
+    /// Resumes that the next power cut interrupted.
+    pub cuts_in_replay: u64,
+    /// Folders that a power cut took unsynced writes from.
+    pub torn_folders: u64,
+    /// Replays that were compared with RAM.
+    pub replays: u64,
+    /// Recoveries that were rightly refused.
+    pub refused_recoveries: u64,
+    /// Bytes of input that were confirmed.
+    pub confirmed_input: u64,
+    /// Writes that reached the guest's disk.
+    pub disk_writes: u64,
+    /// The most that any folder has held.
+    pub most_log_bytes: u64,
     /// Runs in which both nodes of a chosen pair crashed.
     pub lost_pairs: u64,
     /// Members of a pair that went on without the other.
@@ -226,6 +251,18 @@ impl std::ops::AddAssign for Coverage {
         self.promotions += other.promotions;
         self.working_set_pages += other.working_set_pages;
         self.prefetches += other.prefetches;
+        self.suspensions += other.suspensions;
+        self.resumes += other.resumes;
+        self.resumes_without_a_folder += other.resumes_without_a_folder;
+        self.resumes_in_repair += other.resumes_in_repair;
+        self.unlogged_rebuilds += other.unlogged_rebuilds;
+        self.cuts_in_replay += other.cuts_in_replay;
+        self.torn_folders += other.torn_folders;
+        self.replays += other.replays;
+        self.refused_recoveries += other.refused_recoveries;
+        self.confirmed_input += other.confirmed_input;
+        self.disk_writes += other.disk_writes;
+        self.most_log_bytes = self.most_log_bytes.max(other.most_log_bytes);
         self.lost_pairs += other.lost_pairs;
         self.outlived_pairs += other.outlived_pairs;
         self.resumed_rebuilds += other.resumed_rebuilds;

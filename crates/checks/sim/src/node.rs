@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use spanvm_board::DiskRequest;
-use spanvm_engine::{CommittedChunk, Engine, Handover, Host, LineHandover, Switches, Translation, Worker};
+use spanvm_engine::{
+    CommittedChunk, Engine, Handover, Host, LineHandover, RedoLog, Switches, Translation, Worker,
+};
 use spanvm_membership::{Member, View};
 use spanvm_memory::{PageBytes, Pool};
 use spanvm_units::{DiskNews, Epoch, Lane, NodeId, PageNumber, ViewId};
@@ -44,6 +46,7 @@ pub(crate) struct SimulatedHost {
     cores: usize,
     most_meshed: usize,
     switches: Switches,
+    log: Option<Arc<RedoLog>>,
     pub now: Mutex<Duration>,
     pub effects: Mutex<Vec<Effect>>,
 }
@@ -58,28 +61,38 @@ pub(crate) enum Effect {
     Chunk(Box<CommittedChunk>),
     Enter(View),
     Vcpus(usize),
+    Disk(ViewId, DiskRequest),
     WakeClients,
 }
 
 impl Node {
-    pub fn new(
+    pub fn host(
         member: Member,
-        clock: Skew,
         setup: Setup,
         mut switches: Switches,
         most_meshed: usize,
-        now: Duration,
-        start: impl FnOnce(Arc<dyn Host>, Pool) -> Engine,
-    ) -> Self {
+        log: Option<Arc<RedoLog>>,
+    ) -> Arc<SimulatedHost> {
         switches.erratic_seed = switches.erratic_seed.map(|seed| seed ^ u64::from(member.id.0) << 32);
-        let host = Arc::new(SimulatedHost {
+        Arc::new(SimulatedHost {
             translates: member.id.0 % 2 == 1,
             cores: setup.cores.of(member.id),
             most_meshed,
             switches,
-            now: Mutex::new(clock.host_time(now)),
+            log,
             ..SimulatedHost::default()
-        });
+        })
+    }
+
+    pub fn on(
+        host: Arc<SimulatedHost>,
+        member: Member,
+        clock: Skew,
+        setup: Setup,
+        now: Duration,
+        start: impl FnOnce(Arc<dyn Host>, Pool) -> Engine,
+    ) -> Self {
+        *host.now.lock() = clock.host_time(now);
         let engine = start(
             host.clone(),
             Pool::new(setup.frames.of(member.id), None).expect("the host has a few megabytes"),
@@ -142,7 +155,7 @@ impl Node {
         matches!(self.disk, Disk::Failed | Disk::Hung)
     }
 
-    /// The guest has no disk, so a new replica is sealed at once.
+    /// The replicas have a simulator of their own, so a new one is sealed at once.
     pub fn seal_replicas(&self) {
         let is_filling = |view: &Arc<View>| view.replicas.iter().any(|replica| !replica.seeded);
         if self.engine.view().filter(is_filling).is_some_and(|view| view.devices == self.member.id) {
@@ -233,12 +246,16 @@ impl Host for SimulatedHost {
         self.effects.lock().push(Effect::Chunk(chunk.into()));
     }
 
+    fn redo_log(&self) -> Option<Arc<RedoLog>> {
+        self.log.clone()
+    }
+
     fn enter_view(&self, view: &View) {
         self.effects.lock().push(Effect::Enter(view.clone()));
     }
 
-    fn submit_to_disks(&self, _: ViewId, _: &DiskRequest) {
-        unreachable!("the guest has no disk; the disks have a simulator of their own");
+    fn submit_to_disks(&self, view: ViewId, request: &DiskRequest) {
+        self.effects.lock().push(Effect::Disk(view, request.clone()));
     }
 
     fn handle_disk_message(&self, _: NodeId, _: &[u8]) -> Result<(), String> {

@@ -7,8 +7,8 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
-use spanvm_board::Config;
 use spanvm_board::boot::Segment;
+use spanvm_board::{Config, DiskConfig};
 use spanvm_engine::{BootSpec, Switches};
 use spanvm_membership::{Member, Shape, first_view};
 use spanvm_units::{GuestTime, Medium, NodeId, PAGE_BYTES, PageNumber, Tolerance, ViewId};
@@ -16,11 +16,13 @@ use spanvm_units::{GuestTime, Medium, NodeId, PAGE_BYTES, PageNumber, Tolerance,
 use crate::threads;
 
 use crate::pairs::Pair;
+use crate::power::DISK_BYTES;
 
 const GUEST_CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/guest.bin"));
 const SWEEPING_CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/sweeping.bin"));
 const CLEARING_CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/clearing.bin"));
 const SCATTERING_CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/scattering.bin"));
+const EXCHANGING_CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/exchanging.bin"));
 const SLAB_PAGES: u32 = 4;
 /// As in `guest.c`.
 const CLEARED_PAGES: u32 = 96;
@@ -62,9 +64,23 @@ pub enum Faults {
     Pairs,
     /// As many nodes crash together as `survives` says, beside full, failed and hung disks, joins and drains.
     Promised,
+    /// As `survivable`, with suspensions, after which a share may be missing.
+    Suspensions,
+    /// The nodes keep redo logs, and all lose power or are suspended, again and again.
+    Power,
+    /// The same, amid the faults of `survivable`.
+    PowerAndAll,
 }
 
 impl Faults {
+    pub(crate) fn keeps_logs(self) -> bool {
+        matches!(self, Self::Power | Self::PowerAndAll)
+    }
+
+    pub(crate) fn stops_all_nodes(self) -> bool {
+        self.keeps_logs() || self == Self::Suspensions
+    }
+
     /// Whether each new view draws the next fault.
     pub(crate) fn follow_views(self) -> bool {
         matches!(self, Self::Late | Self::InRepair)
@@ -86,6 +102,8 @@ pub enum Work {
     Scattering,
     /// As `mixed`, with new memory that is cleared and now and then written, which reaches leases.
     Clearing,
+    /// As `mixed`, with input, and writes to a disk that are read back.
+    Exchanging,
     /// The threads of one program share locks and counters in user mode, with paging, which reaches chunks.
     Threads,
     /// As `threads`, with numbered interrupts and many shootdowns, which must reach harts that are lent.
@@ -190,6 +208,9 @@ impl Scenario {
             Faults::Network => (rng.random_range(1..=6), rng.random(), 1),
             Faults::SecondParity => (rng.random_range(3..=8), true, rng.random_range(2..=8)),
             Faults::Promised => (rng.random_range(4..=8), true, rng.random_range(2..=6)),
+            Faults::Suspensions | Faults::Power | Faults::PowerAndAll => {
+                (rng.random_range(3..=8), true, rng.random_range(2..=8))
+            }
             Faults::Pairs => (Pair::of(seed).nodes, true, 4),
             Faults::All | Faults::Late | Faults::InRepair | Faults::Survivable => {
                 (rng.random_range(3..=6), true, rng.random_range(2..=8))
@@ -219,6 +240,7 @@ impl Scenario {
                 }
                 Faults::Pairs => Tolerance { evict_after_s: Pair::of(seed).evict_after_s(), ..two_losses },
                 Faults::Promised if !seed.is_multiple_of(5) => two_losses,
+                _ if faults.stops_all_nodes() && seed.is_multiple_of(2) => two_losses,
                 _ => Tolerance::ONE_LOSS,
             },
         };
@@ -232,14 +254,22 @@ impl Scenario {
             Work::Sweeping | Work::ContendedSweeping => SWEEPING_CODE,
             Work::Scattering => SCATTERING_CODE,
             Work::Clearing => CLEARING_CODE,
+            Work::Exchanging => EXCHANGING_CODE,
             Work::Threads | Work::CallingThreads | Work::TrappingThreads => threads::kernel(image),
         };
         let plan = [rng.random(), vcpus.into(), shared_pages.into(), steps, longest_sleep, contends.into()];
         let segment = |page, bytes| Segment { address: PageNumber(page).address(), bytes };
         let micros =
             |choices: &[u64], rng: &mut ChaCha8Rng| Duration::from_micros(*choices.choose(rng).unwrap());
-        let (spec, latency) =
+        let (mut spec, latency) =
             (boot_spec(rng, shape, nodes, setup.frames), micros(&[10, 200, 1500, 4000], rng));
+        if work == Work::Exchanging {
+            spec.board.disks.push(DiskConfig {
+                serial: String::new(),
+                bytes: DISK_BYTES,
+                halts_on_error: true,
+            });
+        }
         // On the slowest network the other steps leave little time, and a node fetches few lines and so sends few scouts.
         let most_scattered: u64 = match work {
             Work::Scattering if latency < Duration::from_millis(4) => 400,

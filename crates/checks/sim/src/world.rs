@@ -18,6 +18,7 @@ use crate::ledger::Ledger;
 use crate::network::{Network, Packet};
 use crate::node::{Effect, Node, Skew};
 use crate::operator::Standstill;
+use crate::power::{self, Power};
 use crate::replay::Replayer;
 use crate::scenario::{Cores, Faults, Frames, Scenario, Setup};
 use crate::{Coverage, Report, Violation, ensure};
@@ -32,6 +33,7 @@ pub(crate) enum Event {
     Arrival(Packet),
     Fault(Fault),
     Operator(Standstill),
+    Power(power::Step),
 }
 
 pub(crate) struct World {
@@ -45,6 +47,7 @@ pub(crate) struct World {
     pub nodes: BTreeMap<NodeId, Node>,
     pub network: Network,
     pub nemesis: Nemesis,
+    pub power: Power,
     /// Packets for paused nodes.
     pub held: Vec<Packet>,
     /// When to damage a message, with the next time last.
@@ -58,7 +61,7 @@ pub(crate) struct World {
     pub last_shown_in: ViewId,
     /// Whether the newest view lacks some stripes, or makes those that the one before it lacked.
     has_begun_without_parity: bool,
-    ledger: Ledger,
+    pub ledger: Ledger,
     /// Made for the first chunk.
     replayer: Option<Replayer>,
     client: Client,
@@ -85,6 +88,7 @@ impl World {
             nodes,
             network,
             nemesis,
+            power: Power::default(),
             held,
             damage_at: Vec::new(),
             view,
@@ -114,15 +118,11 @@ impl World {
             self.view.shape,
             self.scenario.latency
         ));
+        let (spec, segments) = (self.scenario.spec.clone(), self.scenario.segments.clone());
         for member in self.view.members.clone() {
-            let (clock, Scenario { spec, segments, setup, switches, .. }) =
-                (self.skewed_clock(), &self.scenario);
-            let node =
-                Node::new(member, clock, *setup, *switches, self.most_meshed(), self.now, |host, pool| {
-                    Engine::boot(member.id, host, pool, spec, segments)
-                });
-            self.add(node);
+            self.start_node(member, None, |host, pool| Engine::boot(member.id, host, pool, &spec, &segments));
         }
+        self.plan_power();
         self.plan_fault();
         self.plan(self.now, Event::Operator(Standstill::new()));
         let violation = self.run_to_the_end().err();
@@ -173,6 +173,7 @@ impl World {
                 Event::Turn(id) => self.take_turn(id)?,
                 Event::Arrival(packet) => self.deliver(packet)?,
                 Event::Fault(fault) => self.inject(fault),
+                Event::Power(step) => self.take_power_step(step)?,
                 Event::Operator(before) => self.look_for_want_of_room(&before)?,
             }
             for (time, packet) in self.network.flush(self.now, &mut self.rng) {
@@ -217,6 +218,10 @@ impl World {
         let alarm = node.clock.world_time(node.engine.handle_time());
         let next = if worked || node.engine.has_work() { self.now } else { alarm.max(self.now) };
         let departure = node.engine.departure();
+        let next = match self.drive_log(id) {
+            Some(sync_ends_at) => next.min(sync_ends_at),
+            None => next,
+        };
         self.plan_turn(id, next);
         self.judge(id)?;
         if let Some(departure) = departure {
@@ -253,6 +258,7 @@ impl World {
     /// Passes on and checks what a node has just done.
     fn judge(&mut self, id: NodeId) -> Result<(), Violation> {
         let effects = std::mem::take(&mut *self.nodes[&id].host.effects.lock());
+        self.note_mark(id);
         for effect in effects {
             match effect {
                 Effect::Send(to, lane, message) => self.network.send((id, to, lane), &message),
@@ -285,6 +291,7 @@ impl World {
                     let usual = [0, self.view.vcpus_on(id).count(), self.view.hosts.len()];
                     self.coverage.groupings += u64::from(!usual.contains(&count));
                 }
+                Effect::Disk(view, request) => self.serve_disk(id, view, &request),
                 Effect::WakeClients => {
                     let (engine, before) = (&self.nodes[&id].engine, self.client.bytes_read());
                     let read =
@@ -293,6 +300,7 @@ impl World {
                     if self.client.bytes_read() > before {
                         self.judge_new_output(id)?;
                     }
+                    self.judge_outside(id, self.client.bytes_read())?;
                 }
             }
         }
@@ -372,6 +380,7 @@ impl World {
         self.coverage.views += 1;
         self.coverage.rebuilds += u64::from(view.inheritances.iter().any(|slab| slab.from.slabs.len() > 1));
         let has_lost_member = view.members.len() < self.view.members.len();
+        self.power.redundant_from.take_if(|_| has_lost_member || view.members.len() < MIN_PROTECTED_MEMBERS);
         self.has_begun_without_parity =
             !view.covers_all(view.stripes.iter().filter(|it| it.seeded || has_lost_member));
         (self.view, self.entered_at) = (view, self.now);

@@ -1,0 +1,80 @@
+//! Suspensions and power cuts. `spanvm-sim --faults power-and-all --work exchanging --seed N` replays a run, and `--seeds` searches on.
+
+use std::ops::Range;
+
+use spanvm_sim::{Cores, Coverage, Faults, Frames, LineUse, Setup, Switches, Work, run_with};
+
+fn run_all(seeds: Range<u64>, faults: Faults, work: Work, frames: Frames, switches: Switches) -> Coverage {
+    let (setup, mut coverage) = (Setup { faults, work, cores: Cores::Many, frames }, Coverage::default());
+    for report in seeds.map(|seed| run_with(seed, setup, switches)) {
+        assert!(report.violation.is_none(), "{setup:?}\n{report}");
+        coverage += report.coverage;
+    }
+    println!("{coverage:?}");
+    assert_eq!(coverage.frozen_for_good, 0);
+    coverage
+}
+
+fn exchange(seeds: Range<u64>, faults: Faults, frames: Frames) -> Coverage {
+    let coverage = run_all(seeds, faults, Work::Exchanging, frames, Switches::default());
+    assert!(coverage.confirmed_input > 1000 && coverage.disk_writes > 50);
+    coverage
+}
+
+#[test]
+fn suspended_guest_resumes_from_its_shares_without_any_one() {
+    let coverage = exchange(0..16, Faults::Suspensions, Frames::Logged);
+    assert!(coverage.suspensions > 8 && coverage.resumes_without_a_folder > 3);
+}
+
+#[test]
+fn nothing_that_was_seen_is_lost_or_repeated_through_power_cuts() {
+    let coverage = exchange(0..24, Faults::Power, Frames::Plenty);
+    assert!(coverage.resumes > 50 && coverage.torn_folders > 50 && coverage.replays > 2000);
+    assert!(
+        coverage.resumes_without_a_folder > 20 && coverage.cuts_in_replay > 10 && coverage.suspensions > 0
+    );
+}
+
+#[test]
+fn logs_hold_through_failovers_joins_and_drains() {
+    let coverage = exchange(0..32, Faults::PowerAndAll, Frames::Logged);
+    assert!(coverage.resumes > 30 && coverage.resumes_in_repair > 0 && coverage.unlogged_rebuilds > 0);
+}
+
+#[test]
+fn logs_carry_the_writes_of_chunks() {
+    let mut switches: Switches = "gathering".parse().unwrap();
+    switches.lines = "eager-chunks".parse::<LineUse>().unwrap();
+    let coverage = run_all(0..4, Faults::Power, Work::Threads, Frames::Plenty, switches);
+    assert!(coverage.resumes > 4 && coverage.chunks > 100);
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "only a debug build has planted bugs")]
+fn planted_bugs_are_caught() {
+    let seen = ["was taken back", "input was lost", "the disk has a write"].as_slice();
+    let mark = ["behind the mark", "there is no recovery"].as_slice();
+    let page = ["has a wrong page"].as_slice();
+    for (bug, signs) in [
+        ("unsynced-output", seen),
+        ("undurable-view", seen),
+        ("sync-covers-later-writes", mark),
+        ("early-free", mark),
+        ("older-commit", mark),
+        ("unnamed-folder", mark),
+        ("mark-without-rows", &["rows that no log has"]),
+        ("swept-uncommitted", page),
+        ("rows-after-deltas", page),
+        ("half-summed-row", page),
+        ("replayed-void-batch", page),
+    ] {
+        let is_caught = (0..200).any(|seed: u64| {
+            let mut sim = std::process::Command::new(env!("CARGO_BIN_EXE_spanvm-sim"));
+            sim.env("SPANVM_PLANT", bug).args("--faults power-and-all --work exchanging --seed".split(' '));
+            let report = String::from_utf8(sim.arg(seed.to_string()).output().unwrap().stdout).unwrap();
+            report.lines().any(|line| line.contains("WRONG") && signs.iter().any(|sign| line.contains(sign)))
+        });
+        assert!(is_caught, "{bug} has escaped");
+    }
+}
