@@ -14,6 +14,7 @@ use spanvm_symbols::{Place, Symbols};
 use spanvm_units::{NodeId, PageNumber, VcpuId};
 
 use crate::FlameGraph;
+use crate::diagnosis::Diagnosis;
 use crate::words::{bytes, count, duration, percent, plural};
 
 /// What was learnt from one node.
@@ -106,6 +107,27 @@ impl Findings {
         }
     }
 
+    /// Why the guest was no faster, in one line.
+    pub(crate) fn diagnosis(&self) -> String {
+        let instructions = self.nodes.iter().map(|node| node.counts.get(Count::Instructions)).collect();
+        let culprit = |doing| self.culprit(doing);
+        Diagnosis { instructions, vcpus: self.vcpus.len(), nanos: &self.total.nanos, culprit: &culprit }
+            .to_string()
+    }
+
+    /// The page or else the function that has a fifth or more of some kind of time. Idle vCPUs wait for whatever the others do.
+    fn culprit(&self, doing: Doing) -> Option<String> {
+        let nanos = |cost: &Cost| match doing {
+            Doing::Idle => cost.nanos.total() - cost.nanos.get(Doing::Idle),
+            _ => cost.nanos.get(doing),
+        };
+        let stands_out = |cost: &Cost| nanos(cost) > nanos(&self.total) / 5;
+        let page = self.pages.first().filter(|page| doing == Doing::Page && stands_out(&page.cost));
+        let function = self.functions.iter().max_by_key(|function| nanos(&function.cost));
+        let function = function.filter(|function| stands_out(&function.cost));
+        page.map(Page::description).or(function.map(|function| function.name.clone()))
+    }
+
     /// A part of the time that was not idle.
     pub(crate) fn share(&self, nanos: u64) -> String {
         percent(nanos as f64 / (self.total.nanos.total() - self.total.nanos.get(Doing::Idle)).max(1) as f64)
@@ -153,6 +175,7 @@ impl Page {
 impl fmt::Display for Findings {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         self.write_rates(f)?;
+        writeln!(f, "In short, {}", self.diagnosis())?;
         self.write_nodes(f)?;
         writeln!(f, "\nBelow, shares are of the time that is not idle.")?;
         self.write_costs(f, "file", self.files.iter().map(|file| (&file.cost, &file.name)))?;

@@ -1,5 +1,6 @@
 //! What a person or a monitor is shown of a running guest. Nothing here talks to a node.
 
+mod diagnosis;
 mod findings;
 mod flame;
 pub mod metrics;

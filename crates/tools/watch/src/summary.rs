@@ -2,6 +2,7 @@
 //!
 //! A node that was lost takes its totals with it.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
@@ -11,7 +12,11 @@ use spanvm_profile::{Count, Doing, Readings, Tally};
 use spanvm_units::NodeId;
 
 use crate::Dials;
+use crate::diagnosis::Diagnosis;
 use crate::words::{bytes, duration, plural};
+
+/// A shorter job is outweighed by its boot.
+const LEAST_DIAGNOSED_SECONDS: f64 = 30.0;
 
 /// The figures of a run. Its JSON form is `--summary`'s.
 #[derive(Clone, Debug, Serialize)]
@@ -71,7 +76,7 @@ impl Summary {
     }
 }
 
-/// Three lines.
+/// Three lines, and a fourth if a long job on several nodes was held back.
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let time = |seconds| duration(Duration::from_secs_f64(seconds));
@@ -101,6 +106,19 @@ impl fmt::Display for Summary {
             f,
             "vCPUs were busy for {}, and waited for remote memory for {share:.0}% of that",
             time(busy as f64 / 1e9)
-        )
+        )?;
+
+        let dials = || self.nodes.iter().map(|node| &node.dials);
+        let diagnosis = Diagnosis {
+            instructions: dials().map(|dials| dials.counts.get(Count::Instructions)).collect(),
+            vcpus: BTreeSet::from_iter(dials().flat_map(|dials| dials.accounts.keys())).len(),
+            nanos: &self.vcpu_nanos,
+            culprit: &|_| None,
+        };
+        let is_long = self.job_seconds >= Some(LEAST_DIAGNOSED_SECONDS);
+        if is_long && self.nodes.len() > 1 && diagnosis.hindrance().is_some() {
+            write!(f, "\n{diagnosis}")?;
+        }
+        Ok(())
     }
 }

@@ -61,7 +61,8 @@ impl Top {
             .filter(|&(_, share)| share >= 0.5)
             .flat_map(|(doing, share)| [cells(doing, 1), format!(" {} {share:.0}%  ", doing.name()).into()]);
         let rooms = Vec::from_iter(report.rooms.iter().map(ToString::to_string)).join(", ");
-        Paragraph::new(vec![first, Line::from_iter(key), format!("free: {rooms}").into()])
+        let diagnosis = if findings.nodes.is_empty() { String::new() } else { findings.diagnosis() };
+        Paragraph::new(vec![first, Line::from_iter(key), diagnosis.into(), format!("free: {rooms}").into()])
     }
 
     /// What is wrong, or else the last thing that happened.
@@ -115,7 +116,7 @@ impl Top {
 impl Widget for &Top {
     fn render(self, area: Rect, screen: &mut Buffer) {
         let news_lines = 1 + (self.news().len() / usize::from(area.width.max(1))).min(4) as u16;
-        let heading_lines = 2 + u16::from(!self.report.rooms.is_empty());
+        let heading_lines = 3 + u16::from(!self.report.rooms.is_empty());
         let [heading, news, rest] =
             Layout::vertical([Length(heading_lines), Length(news_lines), Fill(1)]).areas(area);
         let room = rest.height.saturating_sub(LEAST_LIST_LINES).max(4);
