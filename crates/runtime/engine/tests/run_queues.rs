@@ -17,7 +17,6 @@ enum Task {
 
 enum Rank {
     Pinning,
-    InChunk,
     Resuming,
     Ordinary,
 }
@@ -58,23 +57,4 @@ fn a_preferred_vcpu_that_never_misses_leaves_the_others_one_slice_in_five() {
         is_anothers
     };
     assert_eq!((0..100).filter(is_anothers).count(), 20);
-}
-
-#[test]
-fn open_chunks_come_before_a_new_quantum_and_are_not_starved_by_other_ranks() {
-    let (queues, mut cursor) = (RunQueues::new(4, 1, 1000), Cursor::numbered(0));
-    let rank =
-        |slot| [Rank::Ordinary, Rank::InChunk, Rank::Resuming, Rank::Pinning].into_iter().nth(slot).unwrap();
-    (0..4).for_each(|slot| queues.push(Task::Vcpu(slot), rank(slot)));
-    let mut turns = [0; 4];
-    for _ in 0..200 {
-        queues.begin_turn(&mut cursor);
-        let Some(Task::Vcpu(slot)) = queues.pop(&mut cursor) else { panic!("a vCPU is waiting") };
-        assert!(slot != 0 || turns[1] == 10, "a quantum began while a chunk waited");
-        turns[slot] += 1;
-        if slot != 1 || turns[1] < 10 {
-            queues.push(Task::Vcpu(slot), rank(slot));
-        }
-    }
-    assert!(turns.iter().all(|&count| count >= 10), "{turns:?}");
 }

@@ -207,12 +207,11 @@ impl Chunks<'_> {
     }
 
     fn follow_with(&mut self, sequel: Sequel) {
-        let must_pause = self.state.vcpu.hart.has_wakeup(self.guest.node.now())
-            || self.state.is_due_to_hop(&self.guest.node)
-            || self.state.history.quantum.is_spent();
+        let has_wakeup = self.state.vcpu.hart.has_wakeup(self.guest.node.now())
+            || self.state.is_due_to_hop(&self.guest.node);
         let chunker = self.chunker();
         match sequel {
-            Sequel::Chunk if !must_pause && !chunker.awaits_homes() && !chunker.conflicts.is_stuck() => {
+            Sequel::Chunk if !has_wakeup && !chunker.awaits_homes() && !chunker.conflicts.is_stuck() => {
                 self.begin()
             }
             Sequel::Chunk | Sequel::Hart | Sequel::Spin => {}

@@ -4,9 +4,6 @@
 //! it is short of workers, since every node waits for those. Then comes whatever has a page pinned, since another node
 //! may, and then a vCPU that resumes its [quantum](Quantum); but not always, or the rest could starve. A vCPU that spins
 //! gets a short turn now and then, and all the turns that nothing else wants.
-//!
-//! A vCPU with an open chunk always comes before those that await a quantum, and its own quantum ends only between chunks. So a
-//! crowded node has only as many chunks open as keep its cores busy.
 
 mod background;
 mod minders;
@@ -35,8 +32,6 @@ const MOST_BOOSTED_IN_A_ROW: u32 = 256;
 pub(crate) enum Rank {
     Boosted,
     Pinning,
-    /// It has a chunk open, which grows ever likelier to be undone while it waits.
-    InChunk,
     /// Its last slice ended early, and some of its quantum is left.
     Resuming,
     /// Some of its quantum is left, so it may keep its core. If it loses that, it is ordinary.

@@ -33,7 +33,6 @@ struct RunQueue {
     preferred: SegQueue<Task>,
     pinning: SegQueue<Task>,
     resuming: SegQueue<Task>,
-    in_chunk: SegQueue<Task>,
     ordinary: SegQueue<Task>,
     /// Set by its worker at every turn, and cleared by the others now and then.
     is_attended: AtomicBool,
@@ -75,7 +74,6 @@ impl RunQueues {
             _ if slot == Some(queue.preferred_slot.load(Relaxed)) => queue.preferred.push(task),
             Rank::Pinning => queue.pinning.push(task),
             Rank::Resuming => queue.resuming.push(task),
-            Rank::InChunk => queue.in_chunk.push(task),
             _ => queue.ordinary.push(task),
         }
     }
@@ -161,19 +159,18 @@ impl RunQueues {
 
 impl RunQueue {
     fn new() -> Self {
-        let (preferred, pinning, resuming, in_chunk, ordinary, is_attended) = Default::default();
-        Self { preferred_slot: NOBODY.into(), preferred, pinning, resuming, in_chunk, ordinary, is_attended }
+        let (preferred, pinning, resuming, ordinary, is_attended) = Default::default();
+        Self { preferred_slot: NOBODY.into(), preferred, pinning, resuming, ordinary, is_attended }
     }
 
     fn len(&self) -> usize {
-        self.pinning.len() + self.resuming.len() + self.in_chunk.len() + self.ordinary.len()
+        self.pinning.len() + self.resuming.len() + self.ordinary.len()
     }
 
     fn is_empty(&self) -> bool {
         self.preferred.is_empty()
             && self.pinning.is_empty()
             && self.resuming.is_empty()
-            && self.in_chunk.is_empty()
             && self.ordinary.is_empty()
     }
 
@@ -184,13 +181,10 @@ impl RunQueue {
 
     fn pop_others(&self, turn: u32) -> Option<Task> {
         let first = match turn % FAIR_TURN {
-            0 if self.in_chunk.is_empty() => &self.ordinary,
-            0 => &self.in_chunk,
+            0 => &self.ordinary,
             1 => &self.resuming,
             _ => &self.pinning,
         };
-        [first, &self.pinning, &self.resuming, &self.in_chunk, &self.ordinary]
-            .into_iter()
-            .find_map(SegQueue::pop)
+        [first, &self.pinning, &self.resuming, &self.ordinary].into_iter().find_map(SegQueue::pop)
     }
 }

@@ -341,7 +341,6 @@ impl VcpuState {
             _ if self.is_visiting() => Rank::Boosted,
             // A hart on another node may be waiting for the line that it has missed.
             _ if !self.pins.is_empty() || self.loans.is_some() && self.missed.is_some() => Rank::Pinning,
-            _ if self.is_in_chunk() => Rank::InChunk,
             _ if self.history.quantum.is_spent() => Rank::Ordinary,
             _ if self.history.quantum.was_cut_short() => Rank::Resuming,
             _ => Rank::Continuing,

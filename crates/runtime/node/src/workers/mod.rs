@@ -7,8 +7,7 @@
 //!
 //! A write to a socket takes longer than most slices that end in a miss. So a node that is *CPU-bound*, with more
 //! vCPUs than cores and no worker asleep, holds messages back while its slices are short. It writes one lane
-//! whenever it has nothing to run, which makes batches as large as they can be without leaving a core idle. It does the
-//! same after a long slice of a vCPU that runs chunks, since that writes to every home, and so do the node's other vCPUs.
+//! whenever it has nothing to run, which makes batches as large as they can be without leaving a core idle.
 
 mod affinity;
 mod host_scheduler;
@@ -235,9 +234,7 @@ impl WorkerThread {
     }
 
     fn is_holding(&self) -> bool {
-        (self.was_task_short || self.worker.is_minding())
-            && self.pool.is_cpu_bound()
-            && self.pool.uses(Heuristic::Batching)
+        self.was_task_short && self.pool.is_cpu_bound() && self.pool.uses(Heuristic::Batching)
     }
 
     fn flush_overdue(&self) {
