@@ -3,6 +3,9 @@
 //! A link has at most two calls under way. The older is patient, so a slow network or a busy peer gets through
 //! in the end. The younger is replaced often, so a network that heals is found at once, whatever TCP's backoff
 //! has grown to. A stalled connection stays in use until a call succeeds, so a false alarm costs little.
+//!
+//! Among many peers, a call that TCP has answered is slow because the hosts are busy with handshakes. Replacing it would
+//! add to that work, so there the wait doubles with each such call.
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -22,6 +25,8 @@ const PATIENT_TIMEOUT: Duration = Duration::from_secs(10);
 const UNREACHABLE_RETRY: Duration = Duration::from_millis(250);
 /// The same if TCP has answered. Then the peer is more likely busy or paused than cut off.
 const UNANSWERED_RETRY: Duration = Duration::from_secs(1);
+/// Among many peers that wait doubles, up to so many times.
+const MOST_DOUBLINGS: u32 = 3;
 /// The wait after a failed call grows by this much each time, up to [`UNREACHABLE_RETRY`].
 const BACKOFF_STEP: Duration = Duration::from_millis(20);
 /// The wait after an answer from a wrong process, which will not go away soon.
@@ -41,6 +46,8 @@ struct Call {
 struct Calls {
     under_way: Vec<Call>,
     failures: u32,
+    /// How many have been overdue although TCP had answered, since the last that succeeded.
+    unanswered: u32,
     not_before: Option<Instant>,
     /// Whether a wrong answer has been logged, which is done once.
     complained: bool,
@@ -62,6 +69,8 @@ impl Dialer {
         if !calls.is_due() {
             return;
         }
+        let was_unanswered = calls.under_way.last().is_some_and(Call::has_connected);
+        calls.unanswered += u32::from(was_unanswered && context.shared.peers.are_many());
         calls.under_way.truncate(1);
         match Call::start(address, context, tokens.next()) {
             Ok(call) => {
@@ -98,7 +107,7 @@ impl Dialer {
         let address = call.address;
         match answer.and_then(|hello| call.finish(hello, link, context)) {
             Ok(()) => {
-                calls.failures = 0;
+                (calls.failures, calls.unanswered) = (0, 0);
                 self.rest(id);
             }
             Err(error) => calls.handle_failure(id, address, &error),
@@ -110,7 +119,7 @@ impl Calls {
     fn is_due(&self) -> bool {
         let is_overdue = |call: &Call| {
             let age = call.started.elapsed();
-            age >= UNANSWERED_RETRY || age >= UNREACHABLE_RETRY && call.opening.socket.peer_addr().is_err()
+            age >= unanswered_retry(self.unanswered) || age >= UNREACHABLE_RETRY && !call.has_connected()
         };
         self.not_before.is_none_or(|time| Instant::now() >= time)
             && self.under_way.last().is_none_or(is_overdue)
@@ -133,7 +142,15 @@ impl Calls {
     }
 }
 
+fn unanswered_retry(unanswered: u32) -> Duration {
+    UNANSWERED_RETRY * (1 << unanswered.min(MOST_DOUBLINGS))
+}
+
 impl Call {
+    fn has_connected(&self) -> bool {
+        self.opening.socket.peer_addr().is_ok()
+    }
+
     fn start(address: SocketAddr, context: &Context, token: Token) -> Result<Self, ConnectionError> {
         let mut opening = Opening::dial(address, &context.keys)?;
         context.registry.register(&mut opening.socket, token, INTEREST)?;
