@@ -9,6 +9,7 @@
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::net::SocketAddr;
 use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -77,6 +78,11 @@ impl Canvass {
             self.start_asking(address, None);
         }
         is_new
+    }
+
+    /// Ends it, and says whom it has asked.
+    pub fn into_asked(self) -> HashSet<SocketAddr> {
+        self.asked
     }
 
     /// Takes in the members of a view that has come to light.
@@ -152,6 +158,25 @@ impl Canvass {
     fn widen(&mut self) {
         while self.unasked.pop_front().is_some_and(|address| !self.ask(address)) {}
     }
+}
+
+/// Asks some nodes, a circle at a time, and yields the answers until all are in or `patience` is over.
+pub(crate) fn ask_each_once(
+    keys: &Keys,
+    addresses: Vec<SocketAddr>,
+    patience: Duration,
+) -> impl Iterator<Item = Description> + use<> {
+    let ((sender, answers), deadline) = (mpsc::channel(), Instant::now() + patience);
+    let (askers, unasked) = (FIRST_CIRCLE.min(addresses.len()), Arc::new(Mutex::new(addresses)));
+    for _ in 0..askers {
+        let (keys, sender, unasked) = (keys.clone(), sender.clone(), unasked.clone());
+        thread::spawn(move || {
+            let next = || unasked.lock().ok()?.pop();
+            let ask = |address| Connection::open(address, &keys, patience / 2).ok()?.describe().ok();
+            std::iter::from_fn(next).filter_map(ask).all(|node| sender.send(node).is_ok())
+        });
+    }
+    std::iter::from_fn(move || answers.recv_timeout(deadline.checked_duration_since(Instant::now())?).ok())
 }
 
 fn keep_asking(

@@ -14,7 +14,7 @@ use spanvm_transport::{ConnectionError, Keys};
 use spanvm_units::{NodeId, ViewId};
 use spanvm_watch::{Repair, Report};
 
-use crate::canvass::Canvass;
+use crate::canvass::{Canvass, ask_each_once};
 use crate::dismissal::is_decisive;
 use crate::loss::Witnesses;
 use crate::snapshot::Snapshot;
@@ -52,6 +52,7 @@ pub(crate) struct Survey {
     client: Option<(ViewId, ClientId)>,
     is_loading: bool,
     idle: Vec<SocketAddr>,
+    asked: HashSet<SocketAddr>,
     /// Addresses at which a node answered that gives them as its own.
     answered: HashSet<SocketAddr>,
     /// Addresses at which a call was refused, whether by a server with no node or by a firewall.
@@ -75,7 +76,7 @@ pub(crate) struct Survey {
 
 /// The state of a guest.
 pub fn status(subject: &Subject) -> Result<Report, Error> {
-    subject.report(Survey::take)
+    subject.report(|keys, addresses, run| Survey::take(keys, addresses, run).with_every_member(keys))
 }
 
 impl Subject {
@@ -178,7 +179,19 @@ impl Survey {
                 deadline = deadline.min(Instant::now() + SECOND_OPINION);
             }
         }
-        survey
+        Self { asked: canvass.into_asked(), ..survey }
+    }
+
+    /// Adds the figures of the members that were not asked, in a cluster that is too large to be asked all at once.
+    fn with_every_member(mut self, keys: &Keys) -> Self {
+        let Some(best) = &self.best else { return self };
+        let unasked = best.roster.members().map(|it| it.address).filter(|it| !self.asked.contains(it));
+        for node in ask_each_once(keys, unasked.collect(), PATIENCE) {
+            if node.guest(best.run).is_some() {
+                self.usages.insert(node.member.id, node.usage);
+            }
+        }
+        self
     }
 
     /// Asks about the guest in a state folder.
