@@ -20,8 +20,10 @@ impl Load {
     /// What every node holds. One that holds nothing is left out.
     pub fn of_all(shape: Shape, homes: &[NodeId], stripes: &[Stripe]) -> BTreeMap<NodeId, Self> {
         let mut loads = BTreeMap::<NodeId, Self>::new();
-        for (slab, &home) in (0..).map(SlabId).zip(homes) {
-            loads.entry(home).or_default().home_pages += u64::from(shape.pages_in(slab));
+        let mut slabs = (0..).map(SlabId);
+        for run in homes.chunk_by(NodeId::eq) {
+            let pages = slabs.by_ref().take(run.len()).map(|slab| u64::from(shape.pages_in(slab)));
+            loads.entry(run[0]).or_default().home_pages += pages.sum::<u64>();
         }
         for (holder, code) in stripes.iter().flat_map(|stripe| stripe.holders().zip(Code::ALL)) {
             loads.entry(holder).or_default().add_parity(shape, code, shape.slab_pages.into());

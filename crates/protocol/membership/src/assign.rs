@@ -35,7 +35,12 @@ pub(crate) fn spread(current: &[NodeId], owners: &[NodeId], nodes: &[NodeId]) ->
     for (place, node) in placed.iter_mut().zip(current) {
         *place = place.or_else(|| claim(node));
     }
-    let mut anywhere = || nodes.iter().find_map(&mut claim).expect("the shares add up");
+    // A node that has been refused once is full for good.
+    let mut open = nodes;
+    let mut anywhere = || {
+        open = &open[open.iter().position(|node| claim(node).is_some()).expect("the shares add up")..];
+        open[0]
+    };
     placed.into_iter().map(|place| place.unwrap_or_else(&mut anywhere)).collect()
 }
 

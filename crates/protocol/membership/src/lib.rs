@@ -8,6 +8,7 @@
 mod assign;
 mod batch;
 mod claim;
+mod columns;
 mod connections;
 mod detector;
 mod event;

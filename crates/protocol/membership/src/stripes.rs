@@ -4,7 +4,6 @@
 //! homes that they have and the homes that they are going to alike, so a stripe protects them throughout.
 //! Stripes are as wide as they may be, unless narrower ones leave every node half of its budget, or some node is too full for parity.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use spanvm_units::{
@@ -12,6 +11,7 @@ use spanvm_units::{
     Shape, SlabId, Stripe, StripeId, View,
 };
 
+use crate::columns::{Column, Columns};
 use crate::hub;
 
 /// Makes stripes for a layout.
@@ -19,6 +19,7 @@ pub(crate) struct Striper<'a> {
     shape: Shape,
     /// The members that may hold parity. Every target is one of them.
     members: Vec<Member>,
+    holders: BTreeSet<NodeId>,
     homes: &'a [NodeId],
     /// Where the slabs are going: the same as `homes` if nowhere.
     targets: &'a [NodeId],
@@ -27,22 +28,15 @@ pub(crate) struct Striper<'a> {
     full: BTreeSet<NodeId>,
 }
 
-/// A member, while stripes are being made.
-struct Column {
-    member: Member,
-    load: Load,
-    /// The slabs that will be at home here and have no stripe yet.
-    uncovered: VecDeque<SlabId>,
-    /// For each column, how many of the new parities here are of stripes in which that one has a part.
-    shared: Vec<u32>,
-}
-
 impl<'a> Striper<'a> {
     pub fn new(shape: Shape, members: &[Member], homes: &'a [NodeId], targets: &'a [NodeId]) -> Self {
-        let homeless = members.iter().map(|member| member.id).filter(|node| !targets.contains(node));
+        let with_homes = BTreeSet::from_iter(targets);
+        let homeless = members.iter().map(|member| member.id).filter(|node| !with_homes.contains(node));
+        let members = hub::storage_nodes(shape, members, homeless);
         Self {
             shape,
-            members: hub::storage_nodes(shape, members, homeless),
+            holders: members.iter().map(|member| member.id).collect(),
+            members,
             homes,
             targets,
             most_parities: shape.tolerance.losses(),
@@ -71,7 +65,7 @@ impl<'a> Striper<'a> {
     }
 
     pub fn may_hold_parity(&self, node: NodeId) -> bool {
-        self.members.iter().any(|member| member.id == node)
+        self.holders.contains(&node)
     }
 
     /// Makes unseeded stripes that cover each of `slabs` once. `kept` stripes count towards their holders' loads.
@@ -81,25 +75,24 @@ impl<'a> Striper<'a> {
         kept: &[Stripe],
         next_id: &mut StripeId,
     ) -> Vec<Stripe> {
-        let mut columns = self.columns(slabs, kept);
+        let mut columns = Columns::new(self.shape, self.columns(slabs, kept));
         let seconds = self.second_holders();
-        let width = self.width(&columns, 1 + usize::from(!seconds.is_empty()));
+        let width = self.width(columns.all(), 1 + usize::from(!seconds.is_empty()));
         let mut stripes = Vec::new();
-        while columns.iter().any(|column| !column.uncovered.is_empty()) {
+        while columns.next_slabs().next().is_some() {
             let (slabs, mut taken) = self.take_slabs(&mut columns, width, &seconds);
             let leaves_second = |node| seconds.iter().any(|it| *it != node && !taken.contains(it));
-            let holder = self.take_holder(&mut columns, &taken, Code::Xor, slabs[0], leaves_second);
+            let holder = columns.take_holder(&taken, Code::Xor, slabs[0], leaves_second);
             let has_second = leaves_second(holder);
             taken.push(holder);
-            let second_holder = has_second.then(|| {
-                self.take_holder(&mut columns, &taken, Code::Weighted, slabs[0], |it| seconds.contains(&it))
-            });
+            let second_holder = has_second
+                .then(|| columns.take_holder(&taken, Code::Weighted, slabs[0], |it| seconds.contains(&it)));
             stripes.push(Stripe { id: *next_id, slabs, holder, second_holder, seeded: false });
             *next_id = next_id.next();
         }
         if self.shape.tolerance.logs_parity() {
             let loads =
-                columns.iter().map(|column| (column.member.id, -column.load.spare_on(&column.member)));
+                columns.all().iter().map(|column| (column.member.id, -column.load.spare_on(&column.member)));
             even_out_frames(&mut stripes, loads.collect(), self.shape.slab_pages.into(), &seconds);
         }
         stripes
@@ -115,7 +108,7 @@ impl<'a> Striper<'a> {
             member,
             load: loads.remove(&member.id).unwrap_or_default(),
             uncovered: uncovered.remove(&member.id).unwrap_or_default(),
-            shared: vec![0; self.members.len()],
+            is_full: self.full.contains(&member.id),
         };
         self.members.iter().map(column).collect()
     }
@@ -144,7 +137,7 @@ impl<'a> Striper<'a> {
             return BTreeSet::new();
         }
         let (mut columns, width) = (self.columns([], &[]), self.widest(2));
-        columns.retain(|column| !self.full.contains(&column.member.id));
+        columns.retain(|column| !column.is_full);
         let first_share_pages = self.even_share_pages(columns.len(), width);
         let in_frames = if shape.tolerance.logs_parity() { 1 } else { 2 };
         let has_frames = self.holds_for_even_shares(&columns, width, in_frames, has_room);
@@ -198,15 +191,15 @@ impl<'a> Striper<'a> {
     /// Takes a slab from each of the fullest columns, so that all run out together. Also returns their homes.
     fn take_slabs(
         &self,
-        columns: &mut [Column],
+        columns: &mut Columns,
         width: usize,
         seconds: &BTreeSet<NodeId>,
     ) -> (Vec<SlabId>, Vec<NodeId>) {
-        let mut order: Vec<usize> = (0..columns.len()).collect();
-        order.sort_by_key(|&at| Reverse((columns[at].uncovered.len(), columns[at].load.pages())));
         let (mut slabs, mut taken) = (Vec::new(), Vec::new());
-        for at in order {
-            let Some(&slab) = columns[at].uncovered.front().filter(|_| slabs.len() < width) else { break };
+        for slab in columns.next_slabs() {
+            if slabs.len() == width {
+                break;
+            }
             let homes = [self.homes[slab.index()], self.targets[slab.index()]];
             let is_free = |node: &NodeId| !taken.contains(node);
             // Among three members, a slab that is moving leaves only one free.
@@ -216,56 +209,13 @@ impl<'a> Striper<'a> {
             let mut free =
                 self.members.iter().filter(|m| is_free(&m.id) && !homes.contains(&m.id) && may_hold(&m.id));
             if homes.iter().all(is_free) && free.nth(holders - 1).is_some() && leaves_second {
-                columns[at].uncovered.pop_front();
                 slabs.push(slab);
                 taken.extend(homes);
             }
         }
         assert!(!slabs.is_empty(), "a slab's homes leave no node for its parity");
+        slabs.iter().for_each(|slab| columns.cover_next(self.targets[slab.index()]));
         (slabs, taken)
-    }
-
-    /// Picks the least loaded member that is suited and has room. Among equals it picks the one that shares the fewest stripes with the
-    /// `taken` nodes, so that all members share a repair evenly. A short slab counts as a whole one, or its home would win every tie.
-    fn take_holder(
-        &self,
-        columns: &mut [Column],
-        taken: &[NodeId],
-        code: Code,
-        salt: SlabId,
-        is_suited: impl Fn(NodeId) -> bool,
-    ) -> NodeId {
-        let needed_pages = i64::from(self.shape.slab_pages + self.shape.reserve_pages());
-        let with_parity = |mut load: Load| {
-            load.add_parity(self.shape, code, self.shape.slab_pages.into());
-            load
-        };
-        let partners =
-            Vec::from_iter((0..columns.len()).filter(|&at| taken.contains(&columns[at].member.id)));
-        let free = columns.iter_mut().enumerate().filter(|(_, column)| !taken.contains(&column.member.id));
-        let (_, column) = free
-            .min_by_key(|(at, column)| {
-                let overflows = !Room::fits(self.shape, &column.member, with_parity(column.load));
-                let (lacks_pages, held_pages) = match code {
-                    Code::Weighted if self.shape.tolerance.logs_parity() => (0, column.load.log_pages),
-                    _ => ((needed_pages - column.load.spare_on(&column.member)).max(0), column.load.pages()),
-                };
-                let slabs = held_pages.div_ceil(self.shape.slab_pages.into());
-                let shared: u32 = partners.iter().map(|&partner| column.shared[partner]).sum();
-                (
-                    self.full.contains(&column.member.id),
-                    !is_suited(column.member.id),
-                    overflows,
-                    lacks_pages,
-                    slabs,
-                    shared,
-                    scatter(salt.0, *at as u32),
-                )
-            })
-            .expect("a holder was left free");
-        column.load = with_parity(column.load);
-        partners.iter().for_each(|&partner| column.shared[partner] += 1);
-        column.member.id
     }
 }
 
@@ -296,11 +246,4 @@ fn even_out_frames(
 /// Whether a member keeps half of its budget, and its reserve, for copies and undo.
 pub(crate) fn leaves_ample_room(shape: Shape, member: &Member, load: Load) -> bool {
     load.spare_on(member) >= (member.budget_pages / 2).max(shape.reserve_pages()).into()
-}
-
-/// A fixed hash, so that every member makes the same stripes.
-fn scatter(a: u32, b: u32) -> u64 {
-    const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
-    let mixed = (u64::from(a) << 32 | u64::from(b)).wrapping_mul(GOLDEN_RATIO);
-    (mixed ^ mixed >> 32).wrapping_mul(GOLDEN_RATIO)
 }
