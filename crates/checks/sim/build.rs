@@ -1,4 +1,4 @@
-//! Builds the simulated guest, plain, with sweeps, with clearing, with a program and with devices, the guest with threads, and the guest of the tests of fairness.
+//! Builds the simulated guest, plain, with sweeps, with clearing, with filling, with a program and with devices, the guest with threads, and the guest of the tests of fairness.
 
 use std::env;
 use std::path::PathBuf;
@@ -9,6 +9,7 @@ fn main() {
     build("guest.elf", &["-DSWEEPS=0", "guest/guest.c"]);
     build("sweeping.elf", &["-DSWEEPS=1", "guest/guest.c"]);
     build("clearing.elf", &["-DSWEEPS=0", "-DCLEARS", "guest/guest.c"]);
+    build("filling.elf", &["-DSWEEPS=0", "-DFILLS", "guest/guest.c"]);
     build("scattering.elf", &["-DSWEEPS=0", "-DSCATTERS", "guest/guest.c"]);
     build("exchanging.elf", &["-DSWEEPS=0", "-DEXCHANGES", "guest/guest.c"]);
     build("threads.elf", &["-DCALLS=0", "-fno-jump-tables", "guest/threads.c"]);

@@ -11,7 +11,7 @@ use std::ptr::NonNull;
 
 use spanvm_units::{LINE_BYTES, PAGE_BYTES};
 
-use crate::{LineBytes, PageBytes};
+use crate::{LineBytes, LineWords, PageBytes};
 
 /// A handle to one page of host memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -142,6 +142,23 @@ impl Frame {
     pub fn is_blank(self) -> bool {
         // A copy has all of its misses in flight at once, and a loop that may end at any word has not.
         self.load::<8>(0) == 0 && self.to_bytes() == [0; PAGE_BYTES]
+    }
+
+    /// The line that a frame which nothing is writing has in all of its lines, if it has.
+    pub fn repeated_line(self) -> Option<LineWords> {
+        let (start, rest_bytes) = (self.as_ptr(), PAGE_BYTES - LINE_BYTES);
+        // SAFETY: both ranges are inside the frame, which is a page of initialised bytes.
+        unsafe {
+            let repeats = libc::memcmp(start.cast(), start.add(LINE_BYTES).cast(), rest_bytes) == 0;
+            repeats.then(|| start.cast::<LineWords>().read())
+        }
+    }
+
+    /// Gives every line of the frame the same content, as [`Frame::write`] does.
+    pub fn fill(self, line: LineWords) {
+        for offset in (0..PAGE_BYTES).step_by(LINE_BYTES) {
+            self.write(offset, bytemuck::bytes_of(&line));
+        }
     }
 
     /// Gives the frame the content of another.

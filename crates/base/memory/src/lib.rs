@@ -12,6 +12,7 @@ mod frame_table;
 mod heap;
 mod line_cache;
 mod logs;
+mod patterns;
 mod pool;
 mod region;
 mod rows;
@@ -33,5 +34,7 @@ pub use table::{huge_table, sparse_table};
 
 /// The content of a line.
 pub type LineBytes = [u8; spanvm_units::LINE_BYTES];
+/// The same, eight bytes at a time.
+pub type LineWords = [u64; spanvm_units::LINE_BYTES / 8];
 /// The content of a page.
 pub type PageBytes = [u8; spanvm_units::PAGE_BYTES];

@@ -18,8 +18,9 @@ use std::{fmt, io};
 use spanvm_units::PAGE_BYTES;
 
 use crate::bank::Bank;
+use crate::patterns::Patterns;
 use crate::spill::{Failures, Spill, SpillError};
-use crate::{Frame, FrameTable, Log, LogFile};
+use crate::{Frame, FrameTable, LineWords, Log, LogFile};
 
 /// So much of the file is in RAM at a time, unless a division leaves room for more.
 const BUDGET_PER_CACHED_PAGE: usize = 256;
@@ -38,6 +39,7 @@ pub struct Pool {
     /// Takes the place of `whole`.
     division: OnceLock<Division>,
     spill: Spill,
+    patterns: Patterns,
     logs: Arc<LogFile>,
     /// How large the file could grow, and how much of a burst it could not take.
     file_pages: AtomicUsize,
@@ -69,6 +71,7 @@ impl Pool {
             whole: Bank::new(budget_pages)?,
             division: OnceLock::new(),
             spill: Spill::new(spill),
+            patterns: Patterns::new()?,
             logs: Arc::default(),
             file_pages: AtomicUsize::new(usize::MAX),
             reserve_pages: AtomicUsize::new(0),
@@ -143,6 +146,17 @@ impl Pool {
         frame
     }
 
+    /// A frame that repeats a line, which all its users share and none may write. There are only so many.
+    pub fn pattern(&self, line: LineWords) -> Option<Frame> {
+        self.patterns.frame_of(line)
+    }
+
+    /// Whether a frame is one of those. Freeing it does nothing.
+    #[inline]
+    pub fn is_pattern(&self, frame: Frame) -> bool {
+        self.patterns.contains(frame)
+    }
+
     /// Takes a frame that no TLB has, and returns a lasting one with its content.
     pub fn make_lasting(&self, frame: Frame) -> Frame {
         if !self.division.get().is_some_and(|division| division.working.region.contains(frame)) {
@@ -165,7 +179,7 @@ impl Pool {
 
     /// Says that a frame will soon be used, so that one in the file can be read meanwhile.
     pub fn expect_use(&self, frame: Frame) {
-        if !self.banks().any(|bank| bank.region.contains(frame)) {
+        if !self.banks().any(|bank| bank.region.contains(frame)) && !self.is_pattern(frame) {
             self.spill.expect_use(frame);
         }
     }
@@ -174,6 +188,7 @@ impl Pool {
     pub fn free(&self, frame: Frame) {
         match self.banks().find(|bank| bank.region.contains(frame)) {
             Some(bank) => bank.give_back(frame),
+            None if self.is_pattern(frame) => {}
             None => self.spill.free(frame),
         }
     }

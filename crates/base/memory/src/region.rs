@@ -72,6 +72,12 @@ impl Region {
         unsafe { libc::madvise(self.first.as_ptr().cast(), self.pages * PAGE_BYTES, advice) };
     }
 
+    /// Sets what the host allows for the frames that have been taken.
+    pub fn protect_taken(&self, protection: i32) {
+        // SAFETY: the range is our own mapping, to which no Rust reference exists.
+        unsafe { libc::mprotect(self.first.as_ptr().cast(), self.taken() * PAGE_BYTES, protection) };
+    }
+
     /// A frame that has never been used, and so is zero.
     pub fn take(&self) -> Option<Frame> {
         let bump = |taken| (taken < self.pages).then_some(taken + 1);

@@ -3,7 +3,7 @@
 // It checks what it can see, and halts with the number of the line that found something wrong. It sleeps
 // between its steps, so that seconds of faults cost few instructions.
 //
-// Page 0 is this code and page 1 the plan. Then comes a stack page for each vCPU, the shared pages, and any that are cleared.
+// Page 0 is this code and page 1 the plan. Then comes a stack page for each vCPU, the shared pages, and any that are cleared or filled.
 
 #include "machine.h"
 #ifdef EXCHANGES
@@ -11,7 +11,14 @@
 #endif
 
 enum { PAGE = 4096, MAX_VCPUS = 16, MAX_SHARED = 128, VECTORS = 8, SWEPT_PAGES = 12, STEPS_PER_SWEEP = 40 };
-enum { CLEARED_PAGES = 96, CLEARED_AT_ONCE = 8 };
+enum { CLEARED_PAGES = 96, CLEARED_AT_ONCE = 8, FILLED_PAGES = 192 };
+
+// The code must fit in its page.
+#ifdef FILLS
+enum { MAY_CONTEND = 0 };
+#else
+enum { MAY_CONTEND = 1 };
+#endif
 
 // Every shared page has all of these, though some are used on one page only.
 struct shared {
@@ -31,6 +38,9 @@ struct vcpu {
     uint32_t own[MAX_SHARED], straddled[MAX_SHARED];
 #ifdef SCATTERS
     uint32_t scattered[MAX_SHARED];
+#endif
+#ifdef FILLS
+    uint32_t filled;
 #endif
 #ifdef CLEARS
     uint32_t since_clearing[CLEARED_PAGES];
@@ -156,6 +166,61 @@ static void clear(struct vcpu *me, uint64_t steps) {
 }
 #endif
 
+#ifdef FILLS
+// The vCPUs take turns at runs of pages. The seed says how each page is filled, so anybody can check it.
+enum { WORDS = PAGE / 8, ODD_WORD = 300, SCRIBBLE = 77 };
+enum fill { ZEROS, PATTERN, OTHER_PATTERN, MIXED, SCRIBBLED, LEFT_ALONE };
+
+static volatile uint64_t *filled_page(uint64_t n) {
+    return (void *)(RAM + (2 + plan->vcpus + plan->shared_pages + n) * PAGE);
+}
+
+static enum fill fill_of(uint64_t n) {
+    uint64_t draw = (plan->seed + n) * 0x9e3779b97f4a7c15ul >> 60;
+    return draw <= LEFT_ALONE ? draw : plan->seed >> (n / 8 + 8) & 1;
+}
+
+static uint64_t last_value(enum fill fill, uint64_t word) {
+    return fill == ZEROS || fill > MIXED ? 0 : fill == MIXED && word == ODD_WORD ? 5 : (fill & 1) << 20 | word % 8;
+}
+
+static void clear_page(volatile uint64_t *page) {
+    for (uint64_t word = 0; word < WORDS; word += 8)
+        __asm__ volatile(".insn i 0x0f, 2, x0, %0, 4" : : "r"(page + word) : "memory"); // cbo.zero
+}
+
+static void fill_page(struct vcpu *me, uint64_t n) {
+    volatile uint64_t *page = filled_page(n);
+    enum fill fill = fill_of(n);
+    if (below(me, 4)) clear_page(page);
+    if (below(me, 4) == 0) CHECK(page[below(me, WORDS)] == 0);
+    if (fill == SCRIBBLED) page[ODD_WORD] = SCRIBBLE, clear_page(page);
+    for (uint64_t word = 0, rest = below(me, 8 * WORDS); word < WORDS && fill <= MIXED; word++) {
+        if (word == rest) sleep(me, below(me, plan->longest_sleep));
+        page[word] = last_value(fill, word);
+    }
+    if (below(me, 8) == 0 && n % 4) CHECK(page[ODD_WORD - WORDS] <= 1 << 21);
+}
+
+static void fill(struct vcpu *me, uint64_t steps) {
+    uint64_t run = 3 << plan->seed % 6, due = (steps + 1) * FILLED_PAGES / plan->steps;
+    for (; me->filled < FILLED_PAGES && (me->filled < due || me->filled % run); me->filled++) {
+        if (me->filled / run % plan->vcpus == me->id) fill_page(me, me->filled);
+    }
+    if (below(me, 16 * plan->vcpus) == 0) {
+        uint64_t n = (due + below(me, 8)) % FILLED_PAGES, seen = filled_page(n)[ODD_WORD];
+        CHECK(seen == 0 || seen == SCRIBBLE || seen == last_value(fill_of(n), ODD_WORD));
+    }
+}
+
+static void check_fills(struct vcpu *me) {
+    for (uint64_t n = FILLED_PAGES * me->id / plan->vcpus; n < FILLED_PAGES * (me->id + 1) / plan->vcpus; n++) {
+        for (uint64_t word = ODD_WORD % 37; word < WORDS; word += 37)
+            CHECK(filled_page(n)[word] == last_value(fill_of(n), word));
+    }
+}
+#endif
+
 static void step(struct vcpu *me) {
     uint64_t n = below(me, 2) ? below(me, plan->shared_pages) : below(me, 2), other = below(me, plan->vcpus);
     switch (below(me, 11)) {
@@ -217,6 +282,9 @@ static void finish(struct vcpu *me) {
     wait_for(me, &me->software_taken, shared(5)->software_sent[me->id]);
     for (uint64_t from = 0; from < plan->vcpus; from++)
         wait_for(me, &me->vectors_taken[from], shared(from)->vectors_sent[from][me->id]);
+#ifdef FILLS
+    check_fills(me);
+#endif
     uint32_t total = 0;
     for (uint64_t n = 0; n < plan->shared_pages; n++) {
         CHECK(shared(n)->own[me->id] == me->own[n]);
@@ -248,7 +316,10 @@ void run(uint64_t id) {
 #ifdef EXCHANGES
         if (id == 0) exchange(&me->exchange, below(me, 2 * SECTORS));
 #endif
-        plan->contends ? contend(me) : step(me);
+#ifdef FILLS
+        fill(me, steps);
+#endif
+        MAY_CONTEND && plan->contends ? contend(me) : step(me);
         if (below(me, 4) == 0) sleep(me, below(me, plan->longest_sleep));
     }
     finish(me);

@@ -135,6 +135,10 @@ pub struct Coverage {
     pub credited_writes: u64,
     /// Stores of zeros that were skipped under a lease.
     pub skipped_clears: u64,
+    /// Pages that were read as zeros under a lease.
+    pub blank_reads: u64,
+    /// Pages that went home as part of a run.
+    pub repeated_pages: u64,
     /// Compressed copies that were decompressed for a slice.
     pub temporary_frames: u64,
     /// And for good.
@@ -246,6 +250,8 @@ impl std::ops::AddAssign for Coverage {
         self.runahead_pages += other.runahead_pages;
         self.evictions += other.evictions;
         self.skipped_clears += other.skipped_clears;
+        self.blank_reads += other.blank_reads;
+        self.repeated_pages += other.repeated_pages;
         self.credited_writes += other.credited_writes;
         self.temporary_frames += other.temporary_frames;
         self.promotions += other.promotions;

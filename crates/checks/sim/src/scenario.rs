@@ -21,11 +21,13 @@ use crate::power::DISK_BYTES;
 const GUEST_CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/guest.bin"));
 const SWEEPING_CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/sweeping.bin"));
 const CLEARING_CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/clearing.bin"));
+const FILLING_CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/filling.bin"));
 const SCATTERING_CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/scattering.bin"));
 const EXCHANGING_CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/exchanging.bin"));
 const SLAB_PAGES: u32 = 4;
 /// As in `guest.c`.
 const CLEARED_PAGES: u32 = 96;
+const FILLED_PAGES: u32 = 192;
 pub(crate) const ROOMY_BUDGET_PAGES: u32 = 4096;
 
 /// The kind of a run. Its seed chooses the rest.
@@ -104,6 +106,8 @@ pub enum Work {
     Clearing,
     /// As `mixed`, with input, and writes to a disk that are read back.
     Exchanging,
+    /// As `mixed`, with new memory that is filled with zeros and patterns, which reaches drafts.
+    Filling,
     /// The threads of one program share locks and counters in user mode, with paging, which reaches chunks.
     Threads,
     /// As `threads`, with numbered interrupts and many shootdowns, which must reach harts that are lent.
@@ -222,6 +226,7 @@ impl Scenario {
         let fixed_pages = match work {
             _ if has_threads => threads::FIXED_PAGES,
             Work::Clearing => 2 + CLEARED_PAGES,
+            Work::Filling => 2 + FILLED_PAGES,
             _ => 2,
         };
         let ram_pages = (fixed_pages + u32::from(vcpus) + shared_pages).max(nodes * SLAB_PAGES);
@@ -255,6 +260,7 @@ impl Scenario {
             Work::Scattering => SCATTERING_CODE,
             Work::Clearing => CLEARING_CODE,
             Work::Exchanging => EXCHANGING_CODE,
+            Work::Filling => FILLING_CODE,
             Work::Threads | Work::CallingThreads | Work::TrappingThreads => threads::kernel(image),
         };
         let plan = [rng.random(), vcpus.into(), shared_pages.into(), steps, longest_sleep, contends.into()];

@@ -138,6 +138,8 @@ impl World {
             self.coverage.delegations += counts.get(Count::Delegations);
             self.coverage.delegation_waits += counts.get(Count::DelegationWaits);
             self.coverage.crossing_delegations += counts.get(Count::CrossingDelegations);
+            self.coverage.blank_reads += counts.get(Count::BlankReads);
+            self.coverage.repeated_pages += counts.get(Count::RepeatedPages);
             self.coverage.time_slices += counts.get(Count::TimeSlices);
             self.coverage.loans += counts.get(Count::Loans);
             self.coverage.crossing_loans += counts.get(Count::CrossingLoans);

@@ -1,17 +1,19 @@
-//! Leases on blank extents, under which clearing memory is no work.
+//! Leases on blank extents, under which memory is cleared, read and filled with no message for each page.
 //!
 //! An *extent* is an aligned run of pages with one home. It is *blank* if it held only zeros when the view began, and nobody has
-//! asked to write any of it since. A *lease* is a node's right to rely on that. A store of zeros changes nothing there, so a
-//! node with a lease skips it, and needs no page, frame or undo.
+//! written or asked to write any of it since. A *lease* is a node's right to rely on that, so it needs no page, frame or undo.
+//! Many nodes may have one for reading. A *sole* lease, which is for writing, also lets its holder write, and send the home what it wrote.
 //!
-//! - The first request to write *closes* the extent for the rest of the view. It waits until every lease has come back.
-//! - A lease goes back only when no vCPU *uses* it. So each skipped store falls in a time in which nobody could write.
-//! - A node asks once, so a vCPU that waits for the answer always goes on.
+//! - The first write, or request to write, *closes* the extent for the rest of the view. A request waits until every lease has come back.
+//! - A request to read, or for a lease, waits until a sole lease has come back. The extent is then *shared*, as it is after any request to read:
+//!   there is no sole lease on it for the rest of the view. So nobody holds a page of an extent that has one.
+//! - A lease goes back only when no vCPU *uses* it, and a sole one has one user at a time. What that wrote is sent before its use ends.
+//! - Only those two events recall a lease, so a vCPU that waits for an answer goes on after the third at the latest.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use spanvm_units::{NodeId, PageNumber, VcpuId};
+use spanvm_units::{Access, NodeId, PageNumber, VcpuId};
 
 use crate::Violation;
 
@@ -28,9 +30,9 @@ pub struct Extent {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum LeaseMessage {
     /// The sender wants a lease.
-    Request,
-    /// It has one.
-    Grant,
+    Request(Access),
+    /// It has one, which may allow less.
+    Grant(Access),
     /// It will never have one.
     Refusal,
     /// It must give its lease back.
@@ -42,14 +44,29 @@ pub enum LeaseMessage {
 /// What a node must do for its leases, in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum LeaseAction {
-    /// Send a message to another node.
+    /// Send a message to a node, which is another unless it is a request.
     Send(NodeId, Extent, LeaseMessage),
     /// This node has no lease on the extent, has given none, and will never have or give one. The caller remembers that.
     Close(Extent),
+    /// The same for a sole lease.
+    Share(Extent),
+    /// This node now has this lease on the extent, or has asked for it.
+    Hold(Extent, Option<Access>),
     /// A vCPU's request has been answered.
     Wake(VcpuId),
-    /// Requests to write this page may be served.
+    /// Requests for this page may be served.
     Admit(PageNumber),
+}
+
+/// What comes of trying to use a lease.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LeaseUse {
+    /// It may be used for this, until [`Leases::end_use`].
+    Begun(Access),
+    /// The home has yet to answer.
+    Awaited,
+    /// There is none to use.
+    Denied,
 }
 
 /// The leases that a node holds, and those that it has given as a home. It must not be asked to use or grant a closed extent.
@@ -60,19 +77,27 @@ pub struct Leases {
     given: BTreeMap<PageNumber, Given>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Held {
-    /// It is granted once there are none.
+    /// What was asked for, until it is granted.
+    access: Access,
+    is_granted: bool,
     waiters: BTreeSet<VcpuId>,
     users: u16,
     is_ending: bool,
+    /// Whether this node has written the extent, or asked to.
+    is_closing: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Given {
     holders: BTreeSet<NodeId>,
-    /// The pages that somebody waits to write. The leases have been recalled if there are any.
+    is_sole: bool,
+    /// Whether somebody has written the extent, or asked to.
+    is_closing: bool,
+    /// The pages that somebody waits for, and the nodes that wait for a lease. The leases have been recalled if there are any.
     wanted: BTreeSet<PageNumber>,
+    askers: BTreeSet<NodeId>,
 }
 
 type Out = Vec<LeaseAction>;
@@ -80,132 +105,219 @@ type Out = Vec<LeaseAction>;
 impl LeaseMessage {
     /// Whether it goes to the extent's home. The others come from there.
     pub fn is_for_home(self) -> bool {
-        matches!(self, Self::Request | Self::Release)
+        matches!(self, Self::Request(_) | Self::Release)
     }
 }
 
+/// The holder's side.
 impl Leases {
     /// Those of a node at the start of a view.
     pub fn new(me: NodeId) -> Self {
         Self { me, held: BTreeMap::new(), given: BTreeMap::new() }
     }
 
-    /// Whether this node has asked for a lease, and has not given it back.
-    pub fn has_asked(&self, extent: Extent) -> bool {
-        self.held.contains_key(&extent.first)
+    /// The lease that this node has asked for, and has not given back.
+    pub fn held(&self, extent: Extent) -> Option<Access> {
+        self.held.get(&extent.first).map(|held| held.access)
     }
 
-    /// Asks for a lease, for the sake of a vCPU. `is_blank` counts only if this node is the home.
-    pub fn ask(&mut self, extent: Extent, vcpu: VcpuId, is_blank: bool, out: &mut Out) {
-        self.held.insert(extent.first, Held { waiters: [vcpu].into(), ..Held::default() });
-        match extent.home == self.me {
-            true => self.answer(extent, self.me, is_blank, out),
-            false => out.push(LeaseAction::Send(extent.home, extent, LeaseMessage::Request)),
+    /// Asks for a lease, unless this node has. The request may wait at the home while later messages pass it, and so is sent even to this node.
+    pub fn ask(&mut self, extent: Extent, access: Access, out: &mut Out) {
+        if self.held(extent).is_some() {
+            return;
+        }
+        let (is_granted, waiters, users, is_ending, is_closing) = Default::default();
+        self.held.insert(extent.first, Held { access, is_granted, waiters, users, is_ending, is_closing });
+        out.push(LeaseAction::Hold(extent, Some(access)));
+        out.push(LeaseAction::Send(extent.home, extent, LeaseMessage::Request(access)));
+    }
+
+    /// A vCPU wants to use a lease.
+    pub fn begin_use(&mut self, extent: Extent) -> LeaseUse {
+        match self.held.get_mut(&extent.first).filter(|held| !held.is_ending) {
+            Some(held) if !held.is_granted => LeaseUse::Awaited,
+            Some(held) if held.access == Access::Read || held.users == 0 => {
+                held.users += 1;
+                LeaseUse::Begun(held.access)
+            }
+            _ => LeaseUse::Denied,
         }
     }
 
-    /// Says whether a vCPU may skip its stores of zeros until [`Leases::end_use`]. If that is not known, it will be woken.
-    pub fn begin_use(&mut self, extent: Extent, vcpu: VcpuId) -> Option<bool> {
-        let Some(held) = self.held.get_mut(&extent.first).filter(|held| !held.is_ending) else {
-            return Some(false);
-        };
-        if !held.waiters.is_empty() {
-            held.waiters.insert(vcpu);
-            return None;
-        }
-        held.users += 1;
-        Some(true)
+    /// Says whether the home has yet to answer. If so, the vCPU will be woken.
+    pub fn wait(&mut self, extent: Extent, vcpu: VcpuId) -> bool {
+        let asked = self.held.get_mut(&extent.first).filter(|held| !held.is_granted);
+        asked.map(|held| held.waiters.insert(vcpu)).is_some()
     }
 
-    /// A vCPU skips no more stores, and all that it has stored before can be seen.
-    pub fn end_use(&mut self, extent: Extent, out: &mut Out) {
-        self.held.get_mut(&extent.first).expect("a lease that is used is held").users -= 1;
+    /// A vCPU relies on a lease no more. All that it has stored can be seen, and what it has written under the lease has been sent.
+    pub fn end_use(&mut self, extent: Extent, has_written: bool, out: &mut Out) {
+        let held = self.held.get_mut(&extent.first).expect("a lease that is used is held");
+        (held.users, held.is_closing) = (held.users - 1, held.is_closing || has_written);
         self.release_if_due(extent, out);
     }
 
-    /// This node wants to write a page, or as its home has been asked to let another. Says whether the home may go ahead.
-    /// If not, [`LeaseAction::Admit`] follows.
-    pub fn handle_write(&mut self, extent: Extent, page: PageNumber, out: &mut Out) -> bool {
-        if !self.has_asked(extent) && !self.given.contains_key(&extent.first) {
-            out.push(LeaseAction::Close(extent));
-        }
-        self.end(extent, out);
-        let Some(Given { holders, wanted }) = self.given.get_mut(&extent.first) else { return true };
-        let others = holders.iter().filter(|&&holder| holder != self.me && wanted.is_empty());
-        out.extend(others.map(|&holder| LeaseAction::Send(holder, extent, LeaseMessage::Recall)));
-        wanted.insert(page);
-        false
-    }
-
-    /// Takes a message. For a request, `is_blank` says that the extent is not closed, and held only zeros when the view began.
-    pub fn handle_message(
-        &mut self,
-        from: NodeId,
-        extent: Extent,
-        message: LeaseMessage,
-        is_blank: bool,
-        out: &mut Out,
-    ) -> Result<(), Violation> {
-        let first = extent.first;
-        match message {
-            LeaseMessage::Request => self.answer(extent, from, is_blank, out),
-            LeaseMessage::Grant | LeaseMessage::Refusal => {
-                let asked = self.held.get_mut(&first).filter(|held| !held.waiters.is_empty());
-                let waiters = std::mem::take(&mut asked.ok_or(Violation::NotRequested(first))?.waiters);
-                match message {
-                    LeaseMessage::Grant => self.release_if_due(extent, out),
-                    _ => self.forget(extent, out),
-                }
-                out.extend(waiters.into_iter().filter(|_| from != self.me).map(LeaseAction::Wake));
-            }
-            LeaseMessage::Recall => self.end(extent, out),
-            LeaseMessage::Release => {
-                let given = self.given.get_mut(&first).ok_or(Violation::NotHeld(first))?;
-                given.holders.take(&from).ok_or(Violation::NotHeld(first))?;
-                if given.holders.is_empty() {
-                    out.push(LeaseAction::Close(extent));
-                    out.extend(given.wanted.iter().copied().map(LeaseAction::Admit));
-                    self.given.remove(&first);
-                }
-            }
-        }
-        Ok(())
-    }
-
-    fn answer(&mut self, extent: Extent, to: NodeId, is_blank: bool, out: &mut Out) {
-        if !is_blank || self.given.get(&extent.first).is_some_and(|given| !given.wanted.is_empty()) {
-            return self.tell(to, extent, LeaseMessage::Refusal, out);
-        }
-        self.given.entry(extent.first).or_default().holders.insert(to);
-        self.tell(to, extent, LeaseMessage::Grant, out);
-    }
-
-    /// Gives this node's lease back as soon as it can. If a release has crossed a recall, there is none.
-    fn end(&mut self, extent: Extent, out: &mut Out) {
-        if let Some(held) = self.held.get_mut(&extent.first) {
+    /// Gives this node's lease back as soon as it can, if it has one.
+    pub fn give_back(&mut self, extent: Extent, out: &mut Out) {
+        if let Some(held) = self.held.get_mut(&extent.first).filter(|held| held.is_granted) {
             held.is_ending = true;
             self.release_if_due(extent, out);
         }
     }
 
+    fn handle_answer(
+        &mut self,
+        extent: Extent,
+        grant: Option<Access>,
+        out: &mut Out,
+    ) -> Result<(), Violation> {
+        let asked = self.held.get_mut(&extent.first).filter(|it| !it.is_granted && grant <= Some(it.access));
+        let held = asked.ok_or(Violation::NotRequested(extent.first))?;
+        let waiters = std::mem::take(&mut held.waiters);
+        match grant {
+            Some(access) => {
+                out.extend((access < held.access).then_some(LeaseAction::Share(extent)));
+                out.push(LeaseAction::Hold(extent, Some(access)));
+                (held.access, held.is_granted) = (access, true);
+                self.release_if_due(extent, out);
+            }
+            None => {
+                held.is_closing = true;
+                self.forget(extent, out);
+            }
+        }
+        out.extend(waiters.into_iter().map(LeaseAction::Wake));
+        Ok(())
+    }
+
     fn release_if_due(&mut self, extent: Extent, out: &mut Out) {
-        if self.held[&extent.first] == (Held { is_ending: true, ..Held::default() }) {
+        let held = &self.held[&extent.first];
+        if held.is_granted && held.is_ending && held.users == 0 {
             self.forget(extent, out);
             self.tell(extent.home, extent, LeaseMessage::Release, out);
         }
     }
 
     fn forget(&mut self, extent: Extent, out: &mut Out) {
-        self.held.remove(&extent.first);
-        if !self.given.contains_key(&extent.first) {
+        let is_closing = self.held.remove(&extent.first).is_some_and(|held| held.is_closing);
+        out.push(LeaseAction::Hold(extent, None));
+        if is_closing && !self.given.contains_key(&extent.first) {
             out.push(LeaseAction::Close(extent));
         }
+    }
+}
+
+/// The home's side, and what comes to both.
+impl Leases {
+    /// This node wants a page, or as its home has been asked for it. Says whether the home may go ahead.
+    /// If not, [`LeaseAction::Admit`] follows.
+    pub fn handle_request(
+        &mut self,
+        extent: Extent,
+        page: PageNumber,
+        access: Access,
+        out: &mut Out,
+    ) -> bool {
+        let is_write = access == Access::Write;
+        if let Some(held) =
+            self.held.get_mut(&extent.first).filter(|it| is_write || it.access == Access::Write)
+        {
+            (held.is_ending, held.is_closing) =
+                (held.is_ending || held.is_granted || is_write, held.is_closing || is_write);
+            self.release_if_due(extent, out);
+        }
+        if let Some(given) = self.given.get_mut(&extent.first).filter(|given| is_write || given.is_sole) {
+            given.is_closing |= is_write;
+            given.recall(self.me, extent, out);
+            given.wanted.insert(page);
+            return false;
+        }
+        let least_in_way = if is_write { Access::Read } else { Access::Write };
+        if extent.home == self.me || self.held(extent) < Some(least_in_way) {
+            out.push(if is_write { LeaseAction::Close(extent) } else { LeaseAction::Share(extent) });
+        }
+        true
+    }
+
+    /// A node has sent this home something that it has written under a lease.
+    pub fn handle_written(&mut self, from: NodeId, extent: Extent) -> Result<(), Violation> {
+        let given = self.given.get_mut(&extent.first).filter(|it| it.is_sole && it.holders.contains(&from));
+        given.ok_or(Violation::NotHeld(extent.first))?.is_closing = true;
+        Ok(())
+    }
+
+    /// Takes a message. For a request, `offer` is the most that the home would grant if it had given no lease: none if the extent is closed, or
+    /// did not begin the view with only zeros, and no sole one if it is shared.
+    pub fn handle_message(
+        &mut self,
+        from: NodeId,
+        extent: Extent,
+        message: LeaseMessage,
+        offer: Option<Access>,
+        out: &mut Out,
+    ) -> Result<(), Violation> {
+        match message {
+            LeaseMessage::Request(access) => self.answer(extent, from, offer.min(Some(access)), out),
+            LeaseMessage::Grant(access) => self.handle_answer(extent, Some(access), out)?,
+            LeaseMessage::Refusal => self.handle_answer(extent, None, out)?,
+            // If a release has crossed it, there is no lease, or only a request for the next.
+            LeaseMessage::Recall => self.give_back(extent, out),
+            LeaseMessage::Release => self.handle_release(from, extent, out)?,
+        }
+        Ok(())
+    }
+
+    fn answer(&mut self, extent: Extent, to: NodeId, offer: Option<Access>, out: &mut Out) {
+        let is_closing = self.given.get(&extent.first).is_some_and(|given| given.is_closing);
+        let Some(offer) = offer.filter(|_| !is_closing) else {
+            return self.tell(to, extent, LeaseMessage::Refusal, out);
+        };
+        let given = self.given.entry(extent.first).or_default();
+        if given.is_sole {
+            given.recall(self.me, extent, out);
+            given.askers.insert(to);
+            return self.give_back(extent, out);
+        }
+        let access = if given.holders.is_empty() { offer } else { Access::Read };
+        given.is_sole = access == Access::Write;
+        given.holders.insert(to);
+        self.tell(to, extent, LeaseMessage::Grant(access), out);
+    }
+
+    fn handle_release(&mut self, from: NodeId, extent: Extent, out: &mut Out) -> Result<(), Violation> {
+        let given = self.given.get_mut(&extent.first).ok_or(Violation::NotHeld(extent.first))?;
+        given.holders.take(&from).ok_or(Violation::NotHeld(extent.first))?;
+        if !given.holders.is_empty() {
+            return Ok(());
+        }
+        let given = self.given.remove(&extent.first).expect("it was just there");
+        match given.is_closing {
+            true => out.push(LeaseAction::Close(extent)),
+            false => out.extend(given.is_recalled().then_some(LeaseAction::Share(extent))),
+        }
+        for asker in given.askers {
+            self.answer(extent, asker, (!given.is_closing).then_some(Access::Read), out);
+        }
+        out.extend(given.wanted.into_iter().map(LeaseAction::Admit));
+        Ok(())
     }
 
     fn tell(&mut self, to: NodeId, extent: Extent, message: LeaseMessage, out: &mut Out) {
         match to == self.me {
-            true => self.handle_message(to, extent, message, false, out).expect("a node keeps its own rules"),
+            true => self.handle_message(to, extent, message, None, out).expect("a node keeps its own rules"),
             false => out.push(LeaseAction::Send(to, extent, message)),
         }
+    }
+}
+
+impl Given {
+    fn is_recalled(&self) -> bool {
+        !self.wanted.is_empty() || !self.askers.is_empty()
+    }
+
+    /// Recalls the leases of the other nodes, unless that has been done.
+    fn recall(&self, me: NodeId, extent: Extent, out: &mut Out) {
+        let others = self.holders.iter().filter(|&&holder| holder != me && !self.is_recalled());
+        out.extend(others.map(|&holder| LeaseAction::Send(holder, extent, LeaseMessage::Recall)));
     }
 }

@@ -24,7 +24,7 @@ mod page_cache;
 mod page_map;
 
 pub use directory::{BY_CHUNKS, Directory, HomeAction};
-pub use leases::{Extent, LeaseAction, LeaseMessage, Leases};
+pub use leases::{Extent, LeaseAction, LeaseMessage, LeaseUse, Leases};
 pub use lines::{
     BY_LINES, HolderId, LineAction, LineDirectory, LineHolder, LineHolderAction, LineRequest, Need, Ways,
 };

@@ -6,6 +6,9 @@
 use spanvm_memory::{Frame, Pool};
 use spanvm_units::{PageNumber, Shape, SlabId};
 
+use crate::code::Factor;
+use crate::delta;
+
 /// One of a node's equal parts of the page space.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Shard {
@@ -48,6 +51,8 @@ impl Grid {
 }
 
 /// One shard's part of a slab or a parity. A row without a frame is zero.
+///
+/// A row that repeats one line may share a [pattern](Pool::pattern). So only a frame that [`Column::touch`] has given may be written or kept.
 #[derive(Debug, Default)]
 pub(crate) struct Column(Vec<Option<Frame>>);
 
@@ -63,9 +68,31 @@ impl Column {
         &mut self.0[row]
     }
 
-    /// A row's frame, which is made if it is missing.
+    /// A row's own frame, which is made if it has none.
+    #[inline]
     pub fn touch(&mut self, row: usize, pool: &Pool) -> Frame {
-        *self.slot(row).get_or_insert_with(|| pool.allocate_lasting())
+        match self.get(row) {
+            Some(frame) if !pool.is_pattern(frame) => frame,
+            pattern => {
+                let frame = pool.allocate_lasting();
+                pattern.inspect(|&pattern| frame.copy_from(pattern));
+                *self.slot(row).insert(frame)
+            }
+        }
+    }
+
+    /// Adds a multiple of a sound delta to a row. One that repeats a line takes no frame, if the row has none of its own.
+    pub fn add(&mut self, row: usize, factor: Factor, delta: &[u8], pool: &Pool) {
+        let before = self.get(row);
+        let change = delta::repeated(delta).filter(|_| before.is_none_or(|frame| pool.is_pattern(frame)));
+        let pattern = change.map(|change| factor.times(*change)).and_then(|change| {
+            let word = |at: usize| before.map_or(0, |frame| frame.load::<8>(8 * at));
+            pool.pattern(std::array::from_fn(|at| word(at) ^ u64::from_le_bytes(change.as_chunks().0[at])))
+        });
+        match pattern {
+            Some(pattern) => *self.slot(row) = Some(pattern),
+            None => delta::apply(delta, factor, self.touch(row, pool)),
+        }
     }
 
     /// How many rows there are from `row` on, up to the last that has had a frame.

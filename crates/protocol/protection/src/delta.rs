@@ -9,6 +9,7 @@
 //!
 //! So one changed byte takes 11, and a whole page 4,168. Deltas of a page may be applied in any order.
 //! A repair may also send a full page *verbatim*, behind a mask of no lines, which takes no work to make or to check.
+//! If all lines differ alike, such a mask may be followed by just one of them, which is *repeated*.
 //!
 //! This file is part of the wire format: see `make protocol`.
 
@@ -97,6 +98,21 @@ impl Delta {
         }
     }
 
+    /// Takes the repeated form, if it can.
+    pub(crate) fn condense(&mut self) {
+        let Some(lines) = self.0.strip_prefix(&[u8::MAX; 8]) else { return };
+        let each = lines.len() / PAGE_LINES;
+        if lines.len() % PAGE_LINES == 0
+            && lines[each..] == lines[..lines.len() - each]
+            && let Some((change, [])) = decode(&lines[..each])
+        {
+            let mut line = ZEROS;
+            change.add_to(&mut line);
+            self.0.clear();
+            self.0.extend_from_slice(&of_repeated(&line));
+        }
+    }
+
     /// Adds a line, which must come after all the others.
     #[inline(always)]
     fn push(&mut self, number: usize, change: &Line) {
@@ -111,6 +127,13 @@ impl Delta {
     }
 }
 
+/// The delta of a page whose lines all differ like this.
+pub(crate) fn of_repeated(change: &Line) -> [u8; VERBATIM.len() + LINE_BYTES] {
+    let mut delta = [0; _];
+    delta[VERBATIM.len()..].copy_from_slice(change);
+    delta
+}
+
 /// As [`Delta::apply`], for a multiple of the bytes of a sound delta.
 pub(crate) fn apply(delta: &[u8], factor: Factor, frame: Frame) {
     if let Some(changes) = verbatim(delta) {
@@ -118,6 +141,11 @@ pub(crate) fn apply(delta: &[u8], factor: Factor, frame: Frame) {
         let mut page = frame.to_bytes();
         let lines = page.as_chunks_mut().0.iter_mut().zip(changes.as_chunks().0);
         lines.for_each(|(line, change)| xor(line, &factor.times(*change)));
+        return frame.write(0, &page);
+    }
+    if let Some(change) = repeated(delta).map(|change| factor.times(*change)) {
+        let mut page = frame.to_bytes();
+        page.as_chunks_mut().0.iter_mut().for_each(|line| xor(line, &change));
         return frame.write(0, &page);
     }
     for (number, change) in Lines::of(delta) {
@@ -137,7 +165,7 @@ pub(crate) fn apply(delta: &[u8], factor: Factor, frame: Frame) {
 
 /// Checks that bytes are exactly one delta.
 pub(crate) fn check(delta: &[u8]) -> Result<(), Violation> {
-    if verbatim(delta).is_some() {
+    if verbatim(delta).is_some() || repeated(delta).is_some() {
         return Ok(());
     }
     let mut lines = Lines::of(delta);
@@ -150,6 +178,10 @@ pub(crate) fn is_best_verbatim(page: &[u8]) -> bool {
 }
 
 fn verbatim(delta: &[u8]) -> Option<&PageBytes> {
+    delta.strip_prefix(&VERBATIM)?.try_into().ok()
+}
+
+pub(crate) fn repeated(delta: &[u8]) -> Option<&Line> {
     delta.strip_prefix(&VERBATIM)?.try_into().ok()
 }
 
@@ -197,17 +229,25 @@ impl Change<'_> {
 struct Lines<'a> {
     numbers: u64,
     rest: &'a [u8],
-    is_verbatim: bool,
+    form: Form,
+}
+
+#[derive(Clone, Copy)]
+enum Form {
+    Masked,
+    Verbatim,
+    Repeated,
 }
 
 impl<'a> Lines<'a> {
     fn of(delta: &'a [u8]) -> Self {
-        let is_verbatim = verbatim(delta).is_some();
-        match delta.split_first_chunk() {
-            Some((_, rest)) if is_verbatim => Self { numbers: u64::MAX, rest, is_verbatim },
-            Some((numbers, rest)) => Self { numbers: u64::from_le_bytes(*numbers), rest, is_verbatim },
-            None => Self { numbers: 0, rest: delta, is_verbatim },
-        }
+        let (numbers, rest, form) = match delta.split_first_chunk() {
+            Some((_, rest)) if verbatim(delta).is_some() => (u64::MAX, rest, Form::Verbatim),
+            Some((_, rest)) if repeated(delta).is_some() => (u64::MAX, rest, Form::Repeated),
+            Some((numbers, rest)) => (u64::from_le_bytes(*numbers), rest, Form::Masked),
+            None => (0, delta, Form::Masked),
+        };
+        Self { numbers, rest, form }
     }
 }
 
@@ -217,7 +257,11 @@ impl<'a> Iterator for Lines<'a> {
     #[inline(always)]
     fn next(&mut self) -> Option<Self::Item> {
         let number = ones(self.numbers).next()?;
-        let (change, rest) = if self.is_verbatim { decode_dense(self.rest) } else { decode(self.rest) }?;
+        let (change, rest) = match self.form {
+            Form::Masked => decode(self.rest)?,
+            Form::Verbatim => decode_dense(self.rest)?,
+            Form::Repeated => (decode_dense(self.rest)?.0, self.rest),
+        };
         (self.numbers, self.rest) = (self.numbers & (self.numbers - 1), rest);
         Some((number, change))
     }

@@ -126,6 +126,7 @@ impl Unsent {
         while let Some(page) = self.pages.pop_if(|_| !piece.is_done()) {
             Scratch::with(|scratch| {
                 piece.count(store.find_change(page, scratch));
+                scratch.sum.condense();
                 for holder in sinks.holders(grid.locate(page).0).filter(|_| !scratch.sum.is_empty()) {
                     let changes = batches.entry(holder).or_default();
                     changes.push(page, &scratch.sum);

@@ -6,15 +6,15 @@
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use spanvm_memory::{Frame, LineBytes, PageBytes, Pool};
+use spanvm_memory::{Frame, LineBytes, LineWords, PageBytes, Pool};
 use spanvm_planted::planted;
-use spanvm_units::{Epoch, LineNumber, PAGE_BYTES, PageNumber, SlabId};
+use spanvm_units::{Epoch, LINE_BYTES, LineNumber, PAGE_BYTES, PageNumber, SlabId};
 
 use crate::code::Factor;
 use crate::column::{Column, Grid};
 use crate::scratch::Scratch;
 use crate::undo::Undo;
-use crate::{Changes, Delta};
+use crate::{Changes, Delta, delta};
 
 #[derive(Debug)]
 pub(crate) struct Store {
@@ -56,6 +56,28 @@ impl Store {
     pub fn overwrite(&mut self, page: PageNumber, epoch: Epoch, content: &PageBytes) {
         let (frame, age) = (self.touch(page), self.age_of_write(page, epoch));
         self.undo[age].overwrite(page, frame, content, &self.pool);
+    }
+
+    /// Gives every line of a page the same content, in an epoch if there is to be undo.
+    pub fn fill(&mut self, page: PageNumber, epoch: Option<Epoch>, line: LineWords) {
+        let bytes: [u8; LINE_BYTES] = std::array::from_fn(|at| line[at / 8].to_le_bytes()[at % 8]);
+        if !self.is_untouched(page) {
+            let content = std::array::from_fn(|at| bytes[at % LINE_BYTES]);
+            return match epoch {
+                Some(epoch) => self.overwrite(page, epoch, &content),
+                None => self.touch(page).write(0, &content),
+            };
+        }
+        let delta = delta::of_repeated(&bytes);
+        if let Some(age) = epoch.map(|epoch| self.age(epoch)) {
+            self.undo[age].deltas.put(page, &delta, &self.pool);
+        }
+        self.add(page, &delta);
+    }
+
+    fn add(&mut self, page: PageNumber, delta: &[u8]) {
+        let (slab, row) = self.grid.locate(page);
+        self.slabs.entry(slab).or_default().add(row, Factor::ONE, delta, &self.pool);
     }
 
     /// Gives a line new content, in an epoch.
@@ -165,7 +187,7 @@ impl Store {
         let mut delta = Delta::default();
         for page in undo.deltas.keys() {
             undo.deltas.read(page, &mut delta);
-            delta.apply(self.touch(page));
+            self.add(page, &delta.0);
         }
         undo.words.all().for_each(|change| change.apply(Factor::ONE, self.touch(change.page)));
     }

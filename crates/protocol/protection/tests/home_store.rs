@@ -152,6 +152,54 @@ fn writes_of_every_density_are_undone_and_rebuilt_as_of_the_last_commit() {
 }
 
 #[test]
+fn repeated_pages_are_undone_and_rebuilt_among_other_writes() {
+    for (seed, seeded_pages) in (0..100).flat_map(|seed| [(seed, 0), (seed, usize::MAX)]) {
+        let (mut rng, mut cluster) = (ChaCha8Rng::seed_from_u64(seed), Cluster::new());
+        let (last_commit, mut committed) = (rng.random_range(0..3), cluster.pages.clone());
+        let mut write = |cluster: &mut Cluster, epoch| {
+            for _ in 0..rng.random_range(0..40) {
+                let page = PageNumber(rng.random_range(0..SHAPE.ram_pages));
+                let mask = [0, 0xff00, u64::MAX][rng.random_range(0..3)];
+                let line = rng.random::<[u64; 8]>().map(|word| word & mask);
+                cluster.pages[page.index()] =
+                    std::array::from_fn(|at| line[at / 8 % 8].to_le_bytes()[at % 8]);
+                cluster.home(page).take_back_repeated(page, Epoch(epoch), line);
+            }
+            if rng.random() {
+                cluster.write_at_random(epoch, &mut rng);
+            }
+        };
+        write(&mut cluster, 1);
+        for epoch in 1..=last_commit + 1 {
+            let staged = cluster.pages.clone();
+            write(&mut cluster, epoch + 1);
+            cluster.stage_and_seed(seeded_pages);
+            if epoch <= last_commit {
+                cluster.home_stores.iter_mut().for_each(HomeStore::commit);
+                committed = staged;
+            }
+        }
+        cluster.fail_over(last_commit);
+        assert_pages_are(&mut cluster, committed, seed);
+    }
+}
+
+#[test]
+fn a_page_that_changes_alike_in_all_lines_is_staged_as_one_line() {
+    for (stride, is_small) in [(1, true), (16, true), (64, true), (128, false), (24, false)] {
+        for in_place in [false, true] {
+            let (mut cluster, mut actions) = (Cluster::new(), Vec::new());
+            cluster.write(PageNumber(0), 1, in_place, |bytes| {
+                bytes.iter_mut().step_by(stride).for_each(|it| *it = 9)
+            });
+            cluster.home_stores[0].stage(&mut actions);
+            let [Action::Send(_, _, message)] = &actions[..] else { panic!("{actions:?}") };
+            assert_eq!(postcard::to_stdvec(message).unwrap().len() < 100, is_small, "{stride}");
+        }
+    }
+}
+
+#[test]
 fn writes_and_losses_between_the_pieces_of_staging_and_of_a_commit_spoil_nothing() {
     for seed in 0..200 {
         let (mut rng, mut cluster) = (ChaCha8Rng::seed_from_u64(seed), Cluster::new());

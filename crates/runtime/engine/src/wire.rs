@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use spanvm_board::sbi::{Fence, HartSet};
 use spanvm_chunks::{Answer, Ask, Ticket};
 use spanvm_cpu::{Delegation, Progress};
-use spanvm_memory::{Compressed, Compressor, Frame, PageBytes, Pool};
+use spanvm_memory::{Compressed, Compressor, Frame, LineWords, PageBytes, Pool};
 use spanvm_policy::{Arrangement, Hint, Report};
 use spanvm_units::{Access, Epoch, GuestTime, Lane, NodeId, PAGE_BYTES, PageNumber, VcpuId, ViewId};
 use spanvm_vcpu::{Part, VcpuMessage};
@@ -74,6 +74,8 @@ pub(crate) enum Message<'a> {
     Credit(u16),
     /// About the extent that starts at this page.
     Lease(PageNumber, spanvm_coherence::LeaseMessage),
+    /// What the sender has written under a sole lease, from this page on.
+    Draft(PageNumber, #[serde(borrow)] Draft<'a>),
     Vcpu(VcpuMessage),
     /// About this vCPU's delegation to a page.
     Delegation(VcpuId, PageNumber, Step),
@@ -161,6 +163,17 @@ pub(crate) enum Content<'a> {
     Compressed(#[serde(with = "compressed_bytes", borrow)] Compressed<'a>),
 }
 
+/// The new content of some pages in a row.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Draft<'a> {
+    /// Every line of each is this one.
+    Run {
+        pages: u16,
+        line: LineWords,
+    },
+    Page(#[serde(borrow)] Content<'a>),
+}
+
 /// A step of a delegation.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Step {
@@ -201,7 +214,7 @@ impl Message<'_> {
             Self::Report(_) | Self::Staged | Self::Committed(_) => Lane::Urgent,
             Self::Marked(..) | Self::MarkersDue(..) => Lane::Urgent,
             Self::Delegation(_, _, Step::Return(_) | Step::Recall | Step::RunBoosted(_)) => Lane::Urgent,
-            Self::Coherence(..) | Self::Lease(..) | Self::Delegation(..) => Lane::Pages,
+            Self::Coherence(..) | Self::Lease(..) | Self::Draft(..) | Self::Delegation(..) => Lane::Pages,
             Self::Checkpoint(..) | Self::Arrival(..) | Self::Restore(..) | Self::Move(_) => Lane::Bulk,
             Self::Hint(Hint::WorkingSet(_)) => Lane::Bulk,
             Self::Hint(_) => Lane::Urgent,
@@ -211,6 +224,12 @@ impl Message<'_> {
             Self::Store(_, message) => message.lane(),
             Self::Marker(lane) => *lane,
         }
+    }
+}
+
+impl Draft<'_> {
+    pub fn pages(self) -> u16 {
+        if let Self::Run { pages, .. } = self { pages } else { 1 }
     }
 }
 

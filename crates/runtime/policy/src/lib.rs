@@ -18,6 +18,7 @@ mod far_steering;
 mod grace;
 mod grain;
 mod grouping;
+pub mod lease_ahead;
 mod lending;
 mod line_streams;
 mod load_control;

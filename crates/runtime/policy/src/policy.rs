@@ -142,6 +142,8 @@ pub enum Advice {
     Delegate(Access),
     /// Wait to hear whether the page is blank, since the instruction only clears it.
     AwaitLease,
+    /// Nothing is missing. The slice ends, and the next will go on.
+    Retry,
 }
 
 /// How to find the misses that come after one that is being waited for.
@@ -526,7 +528,12 @@ impl Policy {
     }
 
     /// Names the pages that lie ahead of a vCPU's latest stream.
-    pub fn prefetches(&self, history: &mut History, situation: Situation, prefetch: impl FnMut(Guess)) {
+    pub fn prefetches(
+        &self,
+        history: &mut History,
+        situation: Situation,
+        prefetch: impl FnMut(Guess) -> bool,
+    ) {
         history.streams.extend(|access| Streams::widest_window(access, situation), prefetch);
     }
 

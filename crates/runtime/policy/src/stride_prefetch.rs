@@ -86,14 +86,14 @@ impl Streams {
         true
     }
 
-    /// Fills the window of the stream that moved last, once half of it has been used.
-    pub fn extend(&mut self, widest: impl FnOnce(Access) -> u32, mut ask: impl FnMut(Guess)) {
+    /// Fills the window of the stream that moved last, once half of it has been used. It stops short at a page for which `ask` says no.
+    pub fn extend(&mut self, widest: impl FnOnce(Access) -> u32, mut ask: impl FnMut(Guess) -> bool) {
         let Some(stream) = self.streams.first_mut() else { return };
         let window = stream.behind.min(widest(stream.asked));
         if stream.ahead <= window / 2 {
-            (stream.ahead + 1..=window)
-                .for_each(|pages| ask((beside(stream.page, stream.step * pages as i32), stream.asked)));
-            stream.ahead = window;
+            let asked = (stream.ahead + 1..=window)
+                .take_while(|&pages| ask((beside(stream.page, stream.step * pages as i32), stream.asked)));
+            stream.ahead += asked.count() as u32;
         }
     }
 }

@@ -46,6 +46,7 @@ heuristics! {
     WorkingSet "working-set" "On a slow link, the working set follows the vCPUs",
     Refetch "refetch" "A new view requests the busiest copies of the last",
     Leases "leases" "A node that clears blank memory takes a lease on its extent, and skips the stores",
+    Drafts "drafts" "Leases are asked for ahead, and blank memory is read and filled under them with no message for each page",
     ShedFrames "shed-frames" "A new home page that holds only zeros gives its frame back",
     LoadControl "load-control" "When the cache thrashes, each worker prefers one vCPU",
     Quantum "quantum" "A vCPU that runs a program keeps its core for many slices",
@@ -113,7 +114,8 @@ impl Switches {
     /// Whether a heuristic is in use.
     #[inline]
     pub fn is_on(self, heuristic: Heuristic) -> bool {
-        self.off >> heuristic as u8 & 1 == 0
+        // Drafts fill new memory several times as fast (journal/extents.md). They are off until every check has passed with them.
+        self.off >> heuristic as u8 & 1 == 0 && heuristic != Heuristic::Drafts
     }
 }
 

@@ -27,6 +27,7 @@ fn replay(accesses: impl IntoIterator<Item = (u32, Access)>) -> Outcome {
             let ask = |(page, access): spanvm_policy::Guess| {
                 outcome.guesses += 1;
                 held.entry(page).and_modify(|had| *had = access.max(*had)).or_insert(access);
+                true
             };
             streams.extend(|_| WINDOW, ask);
         }

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use spanvm_memory::{Frame, LineBytes, PageBytes, Pool};
+use spanvm_memory::{Frame, LineBytes, LineWords, PageBytes, Pool};
 use spanvm_units::{Epoch, Lane, LineNumber, NodeId, PageNumber, Shape, SlabId, StripeId, View};
 
 use self::reading::Rebuild;
@@ -118,7 +118,7 @@ impl HomeStore {
         }
     }
 
-    /// A page's frame, unless it is untouched.
+    /// A page's frame, unless it is untouched. It may be a [pattern](Pool::pattern), so it shows the page only until that is next written.
     pub fn frame(&self, page: PageNumber) -> Option<Frame> {
         self.store.frame(page)
     }
@@ -159,13 +159,18 @@ impl HomeStore {
         }
     }
 
+    /// The same for a page whose lines are all alike.
+    pub fn take_back_repeated(&mut self, page: PageNumber, epoch: Epoch, line: LineWords) {
+        self.store.fill(page, self.protect.then_some(epoch), line);
+    }
+
     /// The same for a line.
     pub fn take_back_line(&mut self, line: LineNumber, epoch: Epoch, content: &LineBytes) {
         let frame = self.store.touch(line.page());
         self.write_line(line, frame, epoch, content);
     }
 
-    /// The same, for a caller that knows the page's frame.
+    /// The same, for a caller that has the page's frame from [`Self::frame_to_read`].
     #[inline]
     pub fn write_line(&mut self, line: LineNumber, frame: Frame, epoch: Epoch, content: &LineBytes) {
         debug_assert_eq!(Some(frame), self.frame(line.page()));

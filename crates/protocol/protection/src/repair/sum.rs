@@ -123,6 +123,9 @@ impl Sum {
 
     /// Adds a multiple of a sound delta to a row.
     pub fn add(&mut self, row: usize, factor: Factor, delta: &[u8], pool: &Pool) {
+        if self.logged.is_none() {
+            return self.column.add(row, factor, delta, pool);
+        }
         match self.place(row, pool) {
             Place::Frame(frame) => delta::apply(delta, factor, frame),
             Place::Log(logged) => logged.add_page(row, factor, delta, pool),
@@ -172,7 +175,9 @@ impl Sum {
             *paired = Some(lost.factor.plus(term.factor));
         }
         self.logged.iter_mut().for_each(|logged| logged.load(row, &mut self.column, pool));
-        let frame = self.column.slot(row).take_if(|_| is_last)?;
+        self.column.get(row).filter(|_| is_last)?;
+        let frame = self.column.touch(row, pool);
+        *self.column.slot(row) = None;
         let factor = paired.filter(|_| self.read[row] & PAIRED != 0).unwrap_or(lost.factor);
         if planted("wrong-coefficient") { factor } else { factor.inverse() }.scale(frame);
         Some(frame)

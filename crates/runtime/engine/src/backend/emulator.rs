@@ -215,6 +215,7 @@ impl Backend for Emulator {
         }
         let full_slice = core.slice_instructions();
         let clues = if run.wants_clues { gather_clues(&vcpu.hart, &tlb, exit) } else { Clues::default() };
+        memory.take_leased_pages().into_iter().for_each(|page| tlb.forget(page, None));
         self.tlbs.take_back(id, tlb, &vcpu.hart, fenced, |page| memory.handle_revoked(page));
         worker.tlb = id;
         Stop { exit, clues, full_slice, ahead, swept }
@@ -326,7 +327,7 @@ impl<M: GuestMemory> Core<'_, M> {
                     memory.delegate(page, delegation, cpu);
                 }
             }
-            Advice::Chunk | Advice::AwaitLease => return (access, Swept::default()),
+            Advice::Chunk | Advice::AwaitLease | Advice::Retry => return (access, Swept::default()),
             Advice::FetchPage(_) | Advice::TimeSlice => {}
         }
         // The page will be pinned, and the instruction must be the next to run.

@@ -149,6 +149,9 @@ pub(crate) trait GuestMemory {
     /// The same as [`Self::map`] for a page that code is translated from, which must not change until then.
     fn seal(&mut self, page: PageNumber, tlb: TlbId) -> Option<Frame>;
 
+    /// The run is over, and its TLB must forget the pages that leases have served.
+    fn take_leased_pages(&mut self) -> Vec<PageNumber>;
+
     /// As [`Bus::is_blank`](spanvm_cpu::Bus::is_blank).
     fn is_blank(&mut self, page: PageNumber) -> Option<bool>;
 

@@ -132,6 +132,9 @@ impl Dispatcher {
                 Ok(())
             }
             Message::Credit(pages) => self.memory.handle_credit(from, pages),
+            Message::Draft(first, draft) => {
+                self.memory(|memory| memory.handle_draft(from, stamp.epoch, first, draft))
+            }
             Message::Lease(page, message) => self.memory(|memory| memory.handle_lease(from, page, message)),
             Message::Vcpu(message) => self.receive(crossing, message),
             Message::Delegation(vcpu, page, step) => self.handle_delegation(from, crossing, vcpu, page, step),

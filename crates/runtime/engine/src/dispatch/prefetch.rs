@@ -67,6 +67,7 @@ pub(super) fn handle_sampled_hit(guest: &Dispatcher, history: &mut History, line
 fn prefetch(guest: &Dispatcher, guess @ (page, _): Guess) -> bool {
     guest.node.is_ram(page)
         && !guest.node.policy.is_contested(page)
+        && !guest.memory.is_leased(&guest.node, guess)
         && guest.memory(|memory| memory.prefetch(guess))
 }
 
@@ -88,7 +89,9 @@ pub(super) fn look_ahead(guest: &Dispatcher, state: &mut VcpuState, missed: Gues
 pub(super) fn follow_stride(guest: &Dispatcher, history: &mut History) {
     let node = &guest.node;
     node.policy.prefetches(history, guest.situation(), |guess| {
-        node.count(Count::Prefetches, prefetch(guest, guess).into())
+        let is_leased = node.is_ram(guess.0) && guest.memory(|memory| memory.lease_for_stream(guess));
+        node.count(Count::Prefetches, (!is_leased && prefetch(guest, guess)).into());
+        !is_leased
     });
 }
 

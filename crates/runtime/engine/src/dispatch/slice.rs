@@ -10,7 +10,7 @@ use spanvm_units::{Access, GuestTime, LineNumber, PageNumber, Words};
 use super::chunk::{Chunks, Pause};
 use super::{Dispatcher, Worked, Worker, lending, prefetch};
 use crate::backend::{Backend, Depth, GuestMemory, Lead, Run, Stop};
-use crate::memory::{LeaseUse, Requester, TemporaryFrames, WantedLines};
+use crate::memory::{Requester, SliceLeases, TemporaryFrames, WantedLines};
 use crate::probe::Clues;
 use crate::scheduler::Rank;
 use crate::scouts::Next;
@@ -60,7 +60,9 @@ impl Slice<'_> {
         let (mut stop, advice, awaits_scout) = self.execute(before);
         let missed_line =
             if let Some(Advice::FetchLine(line, words)) = advice { Some((line, words)) } else { None };
-        if advice == Some(Advice::Chunk) {
+        if advice == Some(Advice::Retry) {
+            stop.exit = Exit::Limit;
+        } else if advice == Some(Advice::Chunk) {
             stop.exit = Exit::Limit;
             if self.state.vcpu.hart.may_be_tentative() {
                 Chunks { guest, slot, state: self.state }.begin();
@@ -170,10 +172,10 @@ impl Slice<'_> {
             awaits_scout: false,
             written_pages: 0,
             own_grants: 0,
-            lease: LeaseUse::default(),
+            leases: SliceLeases::default(),
         };
         let stop = node.cpus.run(run, &mut memory);
-        let SliceMemory { advice, awaits_scout, written_pages, mut lease, .. } = memory;
+        let SliceMemory { advice, awaits_scout, written_pages, leases, .. } = memory;
         if let Some(page) = memory.delegated_to {
             self.state.park(Wait::Delegation { page, is_recalled: false });
         }
@@ -182,7 +184,7 @@ impl Slice<'_> {
         }
         guest.memory(|memory| {
             lines.inspect(|_| memory.return_lines(id));
-            memory.end_lease_use(&mut lease);
+            memory.end_leases(leases);
             memory.return_temporary_frames(&mut self.worker.temporary_frames);
         });
         (stop, advice, awaits_scout)
@@ -303,7 +305,7 @@ struct SliceMemory<'a> {
     awaits_scout: bool,
     written_pages: u32,
     own_grants: u32,
-    lease: LeaseUse,
+    leases: SliceLeases,
 }
 
 impl GuestMemory for SliceMemory<'_> {
@@ -314,6 +316,11 @@ impl GuestMemory for SliceMemory<'_> {
         }
         if node.policy.on_tlb_fill(self.history, page, access, node.runs_alone()) {
             prefetch::follow_stride(guest, self.history);
+        }
+        if guest.memory.is_leased(node, (page, access))
+            && let Some(lookup) = guest.memory(|memory| memory.map_leased(page, access, &mut self.leases))
+        {
+            return lookup;
         }
         let lookup = self.map_now(page, access, tlb);
         self.written_pages += u32::from(access == Access::Write && matches!(lookup, Lookup::Writable(_)));
@@ -333,10 +340,11 @@ impl GuestMemory for SliceMemory<'_> {
         if !node.is_ram(page) || !node.policy.uses(Heuristic::Leases) {
             return Some(false);
         }
-        let is_blank =
-            guest.memory(|memory| memory.is_blank(page, guest.vcpus.id_in(self.slot), &mut self.lease));
-        self.advice = is_blank.is_none().then_some(Advice::AwaitLease);
-        is_blank
+        guest.memory(|memory| memory.is_blank(page, &mut self.leases))
+    }
+
+    fn take_leased_pages(&mut self) -> Vec<PageNumber> {
+        std::mem::take(&mut self.leases.mapped)
     }
 
     fn handle_revoked(&mut self, page: PageNumber) {
@@ -348,8 +356,10 @@ impl GuestMemory for SliceMemory<'_> {
     }
 
     fn handle_miss(&mut self, mut miss: Miss) -> Advice {
-        if self.advice == Some(Advice::AwaitLease) {
-            return Advice::AwaitLease;
+        if self.leases.blocked == Some(miss.page) {
+            let vcpu = self.guest.vcpus.id_in(self.slot);
+            let must_wait = self.guest.memory(|memory| memory.await_lease(miss.page, vcpu));
+            return *self.advice.insert(if must_wait { Advice::AwaitLease } else { Advice::Retry });
         }
         if let Some(conflicts) = &mut self.conflicts {
             miss.line.take_if(|_| conflicts.falls_back(miss.cpu.retired));

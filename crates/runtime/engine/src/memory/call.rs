@@ -392,6 +392,9 @@ impl Call<'_> {
     /// that the old epoch wrote has been sent home.
     pub fn cross(&mut self, shard: usize) -> bool {
         self.in_shard(shard, |_| ());
+        if shard == 0 {
+            self.admit_fills();
+        }
         self.memory.shards_to_cross.fetch_sub(1, SeqCst) == 1
     }
 

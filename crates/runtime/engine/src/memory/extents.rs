@@ -1,77 +1,159 @@
 //! This node's [`Leases`] on blank extents, joined to the shards and the lanes.
 //!
 //! An extent's pages are in every shard, so the leases have one lock, which may be taken under a shard's. Nearly every
-//! request to write finds its extent closed, and does not take it.
+//! request and every access finds from its extent's flags that no lease concerns it, and does not take it.
 
-use std::sync::atomic::AtomicBool;
+use std::collections::VecDeque;
+use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
-use spanvm_coherence::{Extent, LeaseAction, LeaseMessage, Leases};
+use rustc_hash::FxHashMap;
+use spanvm_coherence::{Extent, LeaseAction, LeaseMessage, LeaseUse, Leases};
 use spanvm_memory::sparse_table;
 use spanvm_planted::planted;
+use spanvm_policy::lease_ahead::{self as advice, Trail};
+use spanvm_policy::{Guess, Heuristic};
 use spanvm_profile::Count;
 use spanvm_sync::{Level, Mutex};
-use spanvm_units::{NodeId, PageNumber, VcpuId};
+use spanvm_units::{Access, Epoch, NodeId, PageNumber, VcpuId};
 
-use super::{Call, Wake};
+use super::drafts::Sheet;
+use super::shard::OWN_MESSAGE;
+use super::{Call, Memory, Wake};
 use crate::node::LocalNode;
-use crate::wire::{Message, Refused};
+use crate::wire::{Claim, Draft, Message, Refused};
 
 /// Those of a huge page, which a kernel clears all at once.
-const MOST_EXTENT_PAGES: u32 = 512;
+pub(super) const MOST_EXTENT_PAGES: u32 = 512;
+/// No home has reserved undo for what is written under a sole lease, so a node keeps only the latest of those that it has used, and of those that it has not.
+const MOST_USED_SOLE_LEASES: usize = 64;
+const MOST_UNUSED_SOLE_LEASES: usize = 320;
+/// So many pages of a run take as much undo as one that is written.
+const RUN_PAGES_PER_WRITTEN_PAGE: usize = 32;
+
+/// See [`LeaseAction::Close`] and [`LeaseAction::Share`]. Neither is ever cleared.
+const CLOSED: u8 = 1;
+const SHARED: u8 = 2;
+/// This node has a lease, or has asked for one.
+const HELD: u8 = 4;
+const SOLE: u8 = 8;
+/// A vCPU of this node has used a lease.
+const USED: u8 = 16;
 
 pub(super) struct Extents {
-    leases: Mutex<Leases>,
-    /// For each extent. It is set under the lock, and never cleared.
-    closed: Box<[AtomicBool]>,
+    state: Mutex<State>,
+    /// For each extent. They change under the lock.
+    flags: Box<[AtomicU8]>,
     /// An extent has two to the power of so many pages.
     bits: u32,
+}
+
+struct State {
+    leases: Leases,
+    /// For each sole lease that has been used, and is not in use.
+    sheets: FxHashMap<PageNumber, Sheet>,
+    /// The extents of the sole leases that this node has asked for, and of those that it has then used, the oldest first. Some have gone back.
+    unused: VecDeque<Extent>,
+    used: VecDeque<Extent>,
+    trail: Trail,
+    /// The last epoch in which each node has sent this home a run. A full epoch gives no sole lease: such a node waits for the next, and any other gets one for reading.
+    fillers: FxHashMap<NodeId, Epoch>,
+    awaiting_cut: Vec<(NodeId, Extent)>,
 }
 
 impl Extents {
     pub fn new(node: &LocalNode) -> Self {
         let pages = MOST_EXTENT_PAGES.min(node.view.shape.slab_pages);
+        let (sheets, unused, used, trail, fillers, awaiting_cut) = Default::default();
+        let state =
+            State { leases: Leases::new(node.id), sheets, unused, used, trail, fillers, awaiting_cut };
         Self {
-            leases: Mutex::new(Level::Lines, Leases::new(node.id)),
-            closed: sparse_table(node.view.shape.ram_pages.div_ceil(pages) as usize),
+            state: Mutex::new(Level::Lines, state),
+            flags: sparse_table(node.view.shape.ram_pages.div_ceil(pages) as usize),
             bits: pages.ilog2(),
         }
     }
 
-    /// See [`Leases::handle_write`].
-    pub fn handle_write(&self, node: &LocalNode, page: PageNumber) -> bool {
-        if self.is_closed(page) {
+    /// See [`Leases::handle_request`].
+    pub fn handle_request(&self, node: &LocalNode, page: PageNumber, access: Access) -> bool {
+        if self.has(page, if access == Access::Write { CLOSED } else { CLOSED | SHARED }) {
             return true;
         }
+        let extent = self.around(node, page);
         let (may_go_ahead, left) =
-            self.change(node, |leases, out| leases.handle_write(self.around(node, page), page, out));
-        assert!(left.is_empty(), "a write ends no other wait");
-        may_go_ahead || planted("write-under-lease")
+            self.change(node, |state, out| state.leases.handle_request(extent, page, access, out));
+        assert!(left.is_empty(), "a request ends no other wait");
+        may_go_ahead
+            || planted(if access == Access::Write { "write-under-lease" } else { "read-under-lease" })
     }
 
-    fn is_closed(&self, page: PageNumber) -> bool {
-        self.closed[page.index() >> self.bits].load(Acquire)
+    /// Whether this node seems to have a lease that allows an access, or to have asked for one.
+    #[inline]
+    fn may_allow(&self, page: PageNumber, access: Access) -> bool {
+        self.has(page, if access == Access::Write { SOLE } else { HELD })
     }
 
-    fn around(&self, node: &LocalNode, page: PageNumber) -> Extent {
+    pub fn is_closed(&self, page: PageNumber) -> bool {
+        self.has(page, CLOSED)
+    }
+
+    pub fn around(&self, node: &LocalNode, page: PageNumber) -> Extent {
         Extent { first: PageNumber(page.0 >> self.bits << self.bits), home: node.view.home_of(page) }
+    }
+
+    /// The first page of the extent that is so many further on, if that is RAM.
+    fn beside(&self, page: PageNumber, extents: i32) -> Option<PageNumber> {
+        let number = (page.0 >> self.bits).checked_add_signed(extents)?;
+        ((number as usize) < self.flags.len()).then(|| PageNumber(number << self.bits))
+    }
+
+    #[inline]
+    fn has(&self, page: PageNumber, any: u8) -> bool {
+        self.flags_of(page).load(Acquire) & any != 0
+    }
+
+    #[inline]
+    fn flags_of(&self, page: PageNumber) -> &AtomicU8 {
+        &self.flags[page.index() >> self.bits]
+    }
+
+    /// Only under the lock.
+    fn set(&self, Extent { first, .. }: Extent, cleared: u8, set: u8) {
+        let flags = self.flags_of(first);
+        flags.store(flags.load(Acquire) & !cleared | set, Release);
+    }
+
+    /// What this home would grant. Only under the lock.
+    fn offer(&self, Extent { first, .. }: Extent, most: Option<Access>) -> Option<Access> {
+        let is_shared = self.has(first, SHARED) && !planted("sole-lease-beside-reader");
+        most.filter(|_| !self.is_closed(first)).min(Some(if is_shared {
+            Access::Read
+        } else {
+            Access::Write
+        }))
     }
 
     /// Also returns the actions that must wait until the lock is free.
     fn change<R>(
         &self,
         node: &LocalNode,
-        change: impl FnOnce(&mut Leases, &mut Vec<LeaseAction>) -> R,
+        change: impl FnOnce(&mut State, &mut Vec<LeaseAction>) -> R,
     ) -> (R, Vec<LeaseAction>) {
-        let (mut leases, mut actions) = (self.leases.lock(), Vec::new());
-        let result = change(&mut leases, &mut actions);
+        let (mut state, mut actions) = (self.state.lock(), Vec::new());
+        let result = change(&mut state, &mut actions);
         actions.retain(|&action| {
             match action {
+                LeaseAction::Send(to, ..) if to == node.id => return true,
                 LeaseAction::Send(to, extent, message) => {
                     node.send(to, Message::Lease(extent.first, message))
                 }
-                LeaseAction::Close(extent) => {
-                    self.closed[extent.first.index() >> self.bits].store(true, Release)
+                LeaseAction::Close(extent) => self.set(extent, 0, CLOSED),
+                LeaseAction::Share(extent) => self.set(extent, 0, SHARED),
+                LeaseAction::Hold(extent, Some(Access::Write)) => self.set(extent, 0, HELD | SOLE),
+                LeaseAction::Hold(extent, Some(Access::Read)) => self.set(extent, SOLE, HELD),
+                LeaseAction::Hold(extent, None) => {
+                    self.set(extent, HELD | SOLE, 0);
+                    state.sheets.remove(&extent.first);
                 }
                 LeaseAction::Wake(_) | LeaseAction::Admit(_) => return true,
             }
@@ -81,44 +163,110 @@ impl Extents {
     }
 }
 
-/// The lease that a slice uses, if any. It must be [ended](Call::end_lease_use) with the slice.
-#[derive(Default)]
-pub(crate) struct LeaseUse(Option<Extent>);
+impl Memory {
+    /// Whether a lease seems to serve an access, whose request would end it.
+    #[inline]
+    pub fn is_leased(&self, node: &LocalNode, (page, access): Guess) -> bool {
+        node.policy.uses(Heuristic::Drafts) && self.common.extents.may_allow(page, access)
+    }
+}
 
+/// The holder's side.
 impl Call<'_> {
-    /// Says whether a page holds only zeros, and will until `used` next changes. If that is not known yet, the vCPU will
-    /// be woken as if it had asked for lines.
-    pub fn is_blank(&mut self, page: PageNumber, vcpu: VcpuId, used: &mut LeaseUse) -> Option<bool> {
+    /// Asks for a lease, unless this node has asked for as much, or knows that it would not get it. One that allows less goes back first.
+    pub(super) fn ask_for_lease(&mut self, page: PageNumber, wanted: Access) {
         let (extents, node) = (&self.memory.common.extents, self.node);
-        if extents.is_closed(page) {
-            return Some(false);
+        let access = if extents.has(page, SHARED) { Access::Read } else { wanted };
+        if extents.is_closed(page) || extents.may_allow(page, access) {
+            return;
         }
         let extent = extents.around(node, page);
-        if used.0 != Some(extent) {
-            self.end_lease_use(used);
-            let is_new = extent.home == node.id && !extents.leases.lock().has_asked(extent);
-            let is_untouched = is_new && self.is_untouched(extent);
-            let is_leased = self.change_leases(|leases, out| {
-                if !extents.is_closed(page) && !leases.has_asked(extent) {
-                    leases.ask(extent, vcpu, is_untouched, out);
-                }
-                leases.begin_use(extent, vcpu)
-            });
-            used.0 = is_leased?.then_some(extent);
+        if extents.has(page, HELD) {
+            self.change_leases(|state, out| state.leases.give_back(extent, out));
         }
-        if used.0.is_some() {
-            node.count(Count::SkippedClears, 1);
-            node.cx.host.record_blank(node.view.id, node.epoch, page);
-        }
-        Some(used.0.is_some())
+        let oldest = self.change_leases(|state, out| {
+            if extents.is_closed(page) || state.leases.held(extent).is_some() {
+                return None;
+            }
+            node.count(Count::LeaseRequests, 1);
+            state.leases.ask(extent, access, out);
+            state.unused.extend((access == Access::Write).then_some(extent));
+            state.unused.drain(..state.unused.len().saturating_sub(MOST_UNUSED_SOLE_LEASES)).next()
+        });
+        oldest.inspect(|&oldest| self.give_back_if_sole(oldest));
     }
 
-    pub fn end_lease_use(&mut self, used: &mut LeaseUse) {
-        if let Some(extent) = used.0.take() {
-            self.change_leases(|leases, out| leases.end_use(extent, out));
+    /// One that has been used is exchanged for a lease for reading.
+    fn give_back_if_sole(&mut self, extent: Extent) {
+        let extents = &self.memory.common.extents;
+        if extents.has(extent.first, SOLE) {
+            self.change_leases(|state, out| state.leases.give_back(extent, out));
+            if extents.has(extent.first, USED) {
+                self.ask_for_lease(extent.first, Access::Read);
+            }
         }
     }
 
+    /// A stream is about to come to a page. Says whether a lease may serve it, and asks for one if that is not known.
+    pub fn lease_for_stream(&mut self, guess @ (page, access): Guess) -> bool {
+        let extents = &self.memory.common.extents;
+        let is_hopeless = extents.has(page, if access == Access::Write { CLOSED | SHARED } else { CLOSED });
+        if self.node.policy.uses(Heuristic::Drafts)
+            && !is_hopeless
+            && !self.memory.is_leased(self.node, guess)
+        {
+            let is_rising = page.0 >> extents.bits.saturating_sub(1) & 1 == 0;
+            for next in advice::for_stream(is_rising).filter_map(|distance| extents.beside(page, distance)) {
+                self.ask_for_lease(next, access);
+            }
+        }
+        self.memory.is_leased(self.node, guess)
+    }
+
+    /// As [`Leases::begin_use`]. The user of a sole lease has its sheet meanwhile.
+    pub(super) fn begin_lease_use(&mut self, extent: Extent) -> (LeaseUse, Option<Sheet>) {
+        let extents = &self.memory.common.extents;
+        let (mut ahead, mut oldest) = (None, None);
+        let (begun, sheet) = self.change_leases(|state, _| {
+            let begun = state.leases.begin_use(extent);
+            let LeaseUse::Begun(access) = begun else { return (begun, None) };
+            let (is_sole, sheet) = (access == Access::Write, state.sheets.remove(&extent.first));
+            if is_sole && sheet.is_none() {
+                state.unused.retain(|&it| it != extent);
+                state.used.push_back(extent);
+                oldest = state.used.drain(..state.used.len().saturating_sub(MOST_USED_SOLE_LEASES)).next();
+            }
+            if is_sole && sheet.is_none() || !extents.has(extent.first, USED) {
+                ahead = Some((access, state.trail.on_use(extent.first.0 >> extents.bits)));
+                extents.set(extent, 0, USED);
+            }
+            (begun, is_sole.then(|| sheet.unwrap_or_default()))
+        });
+        oldest.filter(|&oldest| oldest != extent).inspect(|&oldest| self.give_back_if_sole(oldest));
+        if let Some((access, distances)) = ahead.filter(|_| self.node.policy.uses(Heuristic::Drafts)) {
+            for next in distances.filter_map(|distance| extents.beside(extent.first, distance)) {
+                self.ask_for_lease(next, access);
+            }
+        }
+        (begun, sheet)
+    }
+
+    pub(super) fn end_lease_use(&mut self, extent: Extent, sheet: Option<Sheet>) {
+        self.change_leases(|state, out| {
+            state.leases.end_use(extent, sheet.as_ref().is_some_and(Sheet::is_written), out);
+            state.sheets.extend(sheet.map(|sheet| (extent.first, sheet)));
+        });
+    }
+
+    /// Says whether the answer about a page's lease has yet to come. If so, the vCPU will be woken as if it had asked for lines.
+    pub fn await_lease(&mut self, page: PageNumber, vcpu: VcpuId) -> bool {
+        let extent = self.memory.common.extents.around(self.node, page);
+        self.change_leases(|state, _| state.leases.wait(extent, vcpu))
+    }
+}
+
+/// The home's side, and what comes to both.
+impl Call<'_> {
     pub fn handle_lease(
         &mut self,
         from: NodeId,
@@ -130,10 +278,77 @@ impl Call<'_> {
         if !node.is_ram(page) || extents.around(node, page) != extent {
             return Err(Refused::Misplaced("an extent with another home"));
         }
-        let is_untouched = message == LeaseMessage::Request && self.is_untouched(extent);
-        Ok(self.change_leases(|leases, out| {
-            leases.handle_message(from, extent, message, is_untouched && !extents.is_closed(page), out)
+        let most = match message {
+            LeaseMessage::Request(_) if extents.is_closed(page) || !self.is_untouched(extent) => None,
+            LeaseMessage::Request(Access::Write) if !self.has_room() => {
+                let mut state = extents.state.lock();
+                if state.fillers.get(&from) == Some(&node.epoch) {
+                    state.awaiting_cut.push((from, extent));
+                    return Ok(());
+                }
+                Some(Access::Read)
+            }
+            LeaseMessage::Request(access) => Some(access),
+            _ => None,
+        };
+        self.offer_lease(from, extent, message, most)
+    }
+
+    /// A new epoch has room for the fills that the last had none for.
+    pub(super) fn admit_fills(&mut self) {
+        let waiting = std::mem::take(&mut self.memory.common.extents.state.lock().awaiting_cut);
+        for (from, extent) in waiting {
+            self.offer_lease(from, extent, LeaseMessage::Request(Access::Write), Some(Access::Write))
+                .expect("a request breaks no rule");
+        }
+    }
+
+    fn offer_lease(
+        &mut self,
+        from: NodeId,
+        extent: Extent,
+        message: LeaseMessage,
+        most: Option<Access>,
+    ) -> Result<(), Refused> {
+        let extents = &self.memory.common.extents;
+        Ok(self.change_leases(|state, out| {
+            state.leases.handle_message(from, extent, message, extents.offer(extent, most), out)
         })?)
+    }
+
+    /// Takes what a node has written under a sole lease, from a page on.
+    pub fn handle_draft(
+        &mut self,
+        from: NodeId,
+        written_in: Epoch,
+        first: PageNumber,
+        draft: Draft,
+    ) -> Result<(), Refused> {
+        let (extents, node) = (&self.memory.common.extents, self.node);
+        let last = PageNumber(first.0.saturating_add(draft.pages().into()).saturating_sub(1));
+        if last < first || !node.is_ram(last) || extents.around(node, first) != extents.around(node, last) {
+            return Err(Refused::Misplaced("pages that are not of one extent"));
+        }
+        self.change_leases(|state, _| {
+            state.fillers.extend(matches!(draft, Draft::Run { .. }).then_some((from, node.epoch)));
+            state.leases.handle_written(from, extents.around(node, first))
+        })?;
+        for page in (first.0..=last.0).map(PageNumber) {
+            self.change(page, |shard| {
+                shard.home.store().check_open(written_in)?;
+                shard.home.take_draft(&shard.common.undo, page, written_in, draft);
+                Ok::<_, Refused>(())
+            })?;
+        }
+        if node.is_protected() {
+            let pages = usize::from(draft.pages()).div_ceil(RUN_PAGES_PER_WRITTEN_PAGE);
+            self.memory.common.undo.reserve(node, pages, Claim::Overdraft);
+        }
+        Ok(())
+    }
+
+    fn has_room(&self) -> bool {
+        !self.node.is_protected() || self.memory.common.undo.has_room_for_lines(self.node)
     }
 
     /// Whether this home stores nothing of an extent. Unless that is closed afterwards, it is blank.
@@ -150,7 +365,7 @@ impl Call<'_> {
         })
     }
 
-    fn change_leases<R>(&mut self, change: impl FnOnce(&mut Leases, &mut Vec<LeaseAction>) -> R) -> R {
+    fn change_leases<R>(&mut self, change: impl FnOnce(&mut State, &mut Vec<LeaseAction>) -> R) -> R {
         let (result, left) = self.memory.common.extents.change(self.node, change);
         for action in left {
             match action {
@@ -158,7 +373,10 @@ impl Call<'_> {
                 LeaseAction::Admit(page) => {
                     self.change(page, |shard| shard.home.serve_deferred(shard.node, &shard.common.undo, page))
                 }
-                LeaseAction::Send(..) | LeaseAction::Close(_) => unreachable!("it was done under the lock"),
+                LeaseAction::Send(me, extent, message) => {
+                    self.handle_lease(me, extent.first, message).expect(OWN_MESSAGE)
+                }
+                _ => unreachable!("it was done under the lock"),
             }
         }
         result

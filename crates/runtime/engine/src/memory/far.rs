@@ -147,13 +147,13 @@ impl OpenShard<'_> {
         let (before, mut has_allocated) = (self.home.store().undo_bytes(epoch), false);
         for change in changes {
             let (line, page) = (change.line(), change.page());
-            let frame =
-                self.common.far.pages.get(page).and_then(|(_, content)| content.0).unwrap_or_else(|| {
-                    let frame = self.home.store_mut().frame_to_read(page);
-                    self.far(page, |far| far.handle_move(page, Content(Some(frame))));
-                    has_allocated = true;
-                    frame
-                });
+            let frame = self.common.far.pages.get(page).and_then(|(_, content)| content.0);
+            let frame = frame.filter(|&frame| !self.node.cx.pool.is_pattern(frame)).unwrap_or_else(|| {
+                let frame = self.home.store_mut().frame_to_read(page);
+                self.far(page, |far| far.handle_move(page, Content(Some(frame))));
+                has_allocated = true;
+                frame
+            });
             let mut words = Content(Some(frame)).read(line);
             if !change.holds_for(&words) {
                 return Err(Refused::Misplaced("a change to held words"));

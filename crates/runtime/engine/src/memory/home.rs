@@ -1,7 +1,7 @@
 //! The home's half of a shard: the directory, and the store of pages with their undo and parity.
 //!
 //! A request reaches the directory only once its page exists, which after a loss means that it has been rebuilt, and only
-//! once the epoch has room for the page's undo and no node has a lease on it, if it is to be written.
+//! once no lease is in its way, and the epoch has room for the page's undo, if it is to be written.
 
 use std::sync::Arc;
 
@@ -23,7 +23,7 @@ use super::extents::Extents;
 use super::line_batch::{Record, ZEROS};
 use super::undo_budget::UndoBudget;
 use crate::node::LocalNode;
-use crate::wire::{Claim, Content, Message, Request};
+use crate::wire::{Claim, Content, Draft, Message, Request};
 
 pub(super) struct Home {
     directory: Directory,
@@ -83,7 +83,7 @@ impl Home {
         if self.store.is_lost(page) {
             self.deferred.entry(page).or_default().push((from, request));
             self.store.demand(page, &mut self.store_actions);
-        } else if request.access == Access::Write && !self.extents.handle_write(node, page) {
+        } else if !self.extents.handle_request(node, page, request.access) {
             self.deferred.entry(page).or_default().push((from, request));
         } else if request.access == Access::Write
             && ![BY_LINES, BY_CHUNKS].contains(&from)
@@ -159,6 +159,15 @@ impl Home {
         let stays_untouched = matches!(content, Content::Zero) && self.store.frame(page).is_none();
         if let Some(bytes) = content.bytes().filter(|_| !stays_untouched) {
             undo.meter(&mut self.store, written_in, |store| store.take_back(page, written_in, &bytes));
+        }
+    }
+
+    /// The same for one of the pages of a draft.
+    pub fn take_draft(&mut self, undo: &UndoBudget, page: PageNumber, written_in: Epoch, draft: Draft) {
+        match draft {
+            Draft::Page(content) => self.take_back(undo, page, written_in, content),
+            Draft::Run { line, .. } => undo
+                .meter(&mut self.store, written_in, |store| store.take_back_repeated(page, written_in, line)),
         }
     }
 

@@ -379,10 +379,8 @@ impl OpenShard<'_> {
                 self.home.handle_request(node, &self.common.undo, page, home, request).expect(OWN_MESSAGE)
             }
             home => {
-                if access == Access::Write {
-                    // Its lease goes back ahead of the request, which spares the home a recall.
-                    self.common.extents.handle_write(node, page);
-                }
+                // A lease that is in the way goes back ahead of the request, which spares the home a recall.
+                self.common.extents.handle_request(node, page, access);
                 self.tell(home, page, Coherence::Request(request), true)
             }
         }

@@ -1,0 +1,65 @@
+//! Which leases on blank extents to ask for ahead of need, and for how long drafts pay under one.
+//!
+//! A kernel hands huge pages out upwards or downwards, and in pairs that may go the other way. So there is no stream to follow:
+//! a node that has lately used several extents on one side of this one asks for twice as many on the other.
+
+use std::collections::VecDeque;
+
+const NEAR_EXTENTS: i32 = 8;
+const TRAIL_EXTENTS: usize = 128;
+/// A stream that comes to an extent of which nothing is known waits for the answer, so it asks about several.
+const EXTENTS_PER_STREAM: i32 = 4;
+/// A fill may have a header before it, and something else behind it.
+const MOST_MIXED_PAGES: usize = 2;
+/// A page that so many slices come back to is better held.
+const MOST_RETURNS: usize = 16;
+
+/// The numbers of the extents whose leases a node has begun to use last.
+#[derive(Default)]
+pub struct Trail(VecDeque<u32>);
+
+impl Trail {
+    /// A lease is used for the first time. Returns the extents to ask for, by their distance from that one.
+    pub fn on_use(&mut self, extent: u32) -> impl Iterator<Item = i32> + use<> {
+        self.0.truncate(TRAIL_EXTENTS - 1);
+        self.0.push_front(extent);
+        let ahead = |step: i32| {
+            let is_behind =
+                |used: &&u32| (1..=NEAR_EXTENTS).contains(&(extent.wrapping_sub(**used) as i32 * step));
+            let behind = NEAR_EXTENTS.min(self.0.iter().filter(is_behind).count() as i32);
+            (1..=if behind > 1 { 2 * behind } else { 0 }).map(move |distance| step * distance)
+        };
+        ahead(1).chain(ahead(-1))
+    }
+}
+
+/// The extents to ask for when a stream comes to one, by their distance from it.
+pub fn for_stream(is_rising: bool) -> impl Iterator<Item = i32> {
+    (0..EXTENTS_PER_STREAM).map(move |distance| if is_rising { distance } else { -distance })
+}
+
+/// How drafts have fared in one extent. A page that is *mixed*, and so repeats no line, is likely to be wanted back.
+#[derive(Default)]
+pub struct Drafting {
+    mixed_pages: usize,
+    returns: usize,
+}
+
+impl Drafting {
+    /// Says whether to draft another page.
+    pub fn on_page(&mut self, follows_mixed: bool) -> bool {
+        (self.mixed_pages, self.returns) = (self.mixed_pages + usize::from(follows_mixed), 0);
+        self.mixed_pages <= MOST_MIXED_PAGES
+    }
+
+    /// Says whether to draft the last page again.
+    pub fn on_return(&mut self) -> bool {
+        self.returns += 1;
+        self.returns <= MOST_RETURNS && self.mixed_pages <= MOST_MIXED_PAGES
+    }
+
+    /// A slice has left so many pages mixed. The last may be only half filled.
+    pub fn on_slice(&mut self, mixed_pages: usize) {
+        self.mixed_pages = self.mixed_pages.max(mixed_pages.saturating_sub(1));
+    }
+}
