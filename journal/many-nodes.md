@@ -1,0 +1,17 @@
+# Hundreds of nodes again
+
+**The problem.** 128 nodes on one machine froze after one loss, and 256 did too, or never started. `plan` was quadratic, and `status` had figures for 16 nodes.
+
+| Cause | Change | What notices |
+|---|---|---|
+| At each view, each node added up the whole view once for each node on its file system: 39% of all CPU, on the worker that sends heartbeats. | One pass. | The bytes that a claim allocates, at 64 and 256 nodes. |
+| Each node built the whole membership status 40 times a second, to learn that it had no snapshot: 8%. | It asks only that. | |
+| A call that TCP had answered was replaced every second, so busy peers shook hands with callers that had gone. | Among many peers the wait doubles, up to 8 s. | The calls that a mute peer gets. |
+| Each stripe sorted all members and scanned them twice. | They are kept in order, and a holder is chosen among the 32 least loaded. Layouts of up to 32 members are as before. | The bytes that a forecast allocates. |
+| `status` ended when the first circle had answered. | It then asks each other member once, 16 at a time. | |
+
+The first three were measured only together. With them, `spanvm-bench scale --part pause --nodes 256` ended twice of twice **on 16 cores** of an AMD EPYC, with no false eviction. It started in 11.1 and 7.8 s, and paused for 9.5 and 8.5.
+
+`plan` for 1,536 GiB takes 0.36, 1.1, 3.4, 6.5 and 36 s for 64, 256, 512, 1,024 and 4,096 nodes. Before, 384 nodes took 11 s.
+
+**Not built:** a bound on the calls in flight. A new leader must call every member at once, and a bound would add to the pause.
