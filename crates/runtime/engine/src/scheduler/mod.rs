@@ -8,6 +8,7 @@
 mod background;
 mod minders;
 mod run_queues;
+pub(crate) mod spinners;
 
 use std::collections::BTreeSet;
 
@@ -20,10 +21,12 @@ use spanvm_units::{Epoch, GuestTime, ViewId};
 use self::background::Background;
 use self::minders::Minders;
 use self::run_queues::{Cursor, RunQueues};
+use self::spinners::{Spinners, WordWait};
 use crate::context::Context;
 
 /// A vCPU that spins gets a turn after this much work, of which every slice counts as a sixteenth at least.
 const SPINNERS_TURN_INSTRUCTIONS: u64 = 131_072;
+const CROWDED_SLOTS_PER_CORE: usize = 4;
 /// So many boosted vCPUs may run in a row on one worker.
 const MOST_BOOSTED_IN_A_ROW: u32 = 256;
 
@@ -91,7 +94,9 @@ pub(crate) struct Scheduler {
     background: Background,
     queues: RunQueues,
     minders: Minders,
-    spinning: SegQueue<Task>,
+    spinning: Spinners<Task>,
+    /// Whether so many vCPUs share a core that it matters which of those that spin runs first.
+    orders_spinners: bool,
     /// Tasks that sleep until a guest time.
     alarms: Mutex<BTreeSet<(GuestTime, Task)>>,
     has_quanta: bool,
@@ -113,6 +118,8 @@ impl Scheduler {
             queues: RunQueues::new(slots, queues, budget_pages),
             minders: Minders::new(if slots <= cores { cores } else { 0 }),
             spinning,
+            orders_spinners: slots > CROWDED_SLOTS_PER_CORE * cores
+                && cx.switches.is_on(Heuristic::Seniority),
             alarms,
             has_quanta: cx.switches.is_on(Heuristic::Quantum),
             rivals: slots.saturating_sub(1) / cores,
@@ -178,6 +185,14 @@ impl Scheduler {
                 worker.kept = Some(Kept { generation: self.generation, task, rank })
             }
             _ => self.push(task, rank),
+        }
+    }
+
+    /// Takes back a vCPU that spins on a known word.
+    pub fn keep_waiter(&self, slot: usize, wait: WordWait) {
+        match self.orders_spinners {
+            true => self.spinning.push_waiter(Task::Vcpu(slot), slot, wait),
+            false => self.spinning.push(Task::Vcpu(slot)),
         }
     }
 

@@ -256,9 +256,10 @@ impl Driver for SlotDriver<'_> {
     }
 
     fn schedule(&mut self, state: &VcpuState) {
-        match &mut self.runner {
-            Some(runner) => self.node.scheduler.keep(runner, Task::Vcpu(self.slot), state.rank()),
-            None => self.node.enqueue(Task::Vcpu(self.slot), state.rank()),
+        match (&mut self.runner, state.rank(), state.word_wait()) {
+            (Some(_), Rank::Spinning, Some(wait)) => self.node.scheduler.keep_waiter(self.slot, wait),
+            (Some(runner), rank, _) => self.node.scheduler.keep(runner, Task::Vcpu(self.slot), rank),
+            (None, rank, _) => self.node.enqueue(Task::Vcpu(self.slot), rank),
         }
     }
 }

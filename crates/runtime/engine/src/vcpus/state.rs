@@ -18,6 +18,7 @@ use crate::backend::{Backend, Serial, Stop, VcpuContext, observe};
 use crate::chunker::{Chunker, Stage};
 use crate::node::LocalNode;
 use crate::probe::{Clues, Probe, Subject};
+use crate::scheduler::spinners::{Laps, WordWait};
 use crate::scheduler::{Rank, Task};
 use crate::wire::{Claim, Outcome};
 
@@ -38,6 +39,7 @@ pub(crate) struct VcpuState {
     /// Only those waits that a checkpoint forgets. The others are part of `vcpu`.
     pub(super) parked: Option<Wait>,
     alarm: Option<GuestTime>,
+    laps: Laps,
     /// The count of retired instructions when it last missed a page that it would write.
     write_missed_at: Option<u64>,
     /// Senders of fences that wait for its device access or its delegation to end.
@@ -126,6 +128,7 @@ impl VcpuState {
             unsampled_instructions: 0,
             parked: node.is_borrower().then_some(Wait::Hart),
             alarm,
+            laps: Laps::default(),
             write_missed_at,
             fences_owed,
             missed,
@@ -194,7 +197,13 @@ impl VcpuState {
             host == node.id || node.cx.host.has_lane_room(host, Lane::Urgent)
         };
         match exit {
-            Exit::Limit | Exit::Spin => {}
+            Exit::Limit => {}
+            Exit::Spin => {
+                let hart = &self.vcpu.hart;
+                if let Some(reserved) = hart.reservation() {
+                    self.laps.handle_wait(reserved.address, hart.retired(), &hart.x, || node.now().0);
+                }
+            }
             Exit::Miss { page, access } => self.missed = Some((page, access)),
             Exit::Idle => self.vcpu.handle_idle(),
             Exit::Device(access) => {
@@ -345,6 +354,11 @@ impl VcpuState {
             _ if self.history.quantum.was_cut_short() => Rank::Resuming,
             _ => Rank::Continuing,
         }
+    }
+
+    /// The word that it spins on, if that is known.
+    pub(super) fn word_wait(&self) -> Option<WordWait> {
+        self.laps.wait(self.vcpu.hart.retired())
     }
 
     /// What a vCPU that cannot run waits for.
