@@ -16,8 +16,8 @@ use crate::walk::Translation;
 
 /// A working set of up to so many pages gets its entries within a few samples each.
 const REMEMBERED_PAGES: usize = 16_384;
-/// A table that reaches 512 MiB is faster than the node's, and a larger one is not.
-const MOST_SCATTERED: usize = 1 << 17;
+/// Up to 512 MiB a TLB's own table is faster than the node's. One that can reach all of a program's pages has grown before this.
+const MOST_SCATTERED: usize = 1 << 18;
 /// So many sweeps at once are told from scattered misses.
 const SWEEPS: usize = 4;
 
