@@ -20,7 +20,8 @@ All figures are from an AMD EPYC of 32 cores that other work shared. Each run ha
 The first row's "before" is the review's, for the vote alone. Its "after" is three runs of `cargo test --release -p spanvm-chunks -- --ignored --nocapture`, for the vote and
 the release, on one core and with no guest memory to read. What growth is left is probably the host's cache: 383 proposals take about 4 MB.
 
-The second row is one run of each, and shows no gain. That pair did 87 and 69 MIPS, but unchanged functions took 1.5 to 2.7 times as long for a line in the second run, so we blame the host, and did not confirm it.
+The second row is one run of each, and shows no gain. Nor does the counter's speed. In four pairs of runs, taken in turn, the old homes did 87, 98, 94 and 111 MIPS, and the new 69, 113, 51 and 100. **So a small loss is not ruled out.**
+In the first slow run unchanged functions took 1.7 to 2.8 times as long for a line, which points to the host. In the second, pages of the program were still bouncing. The old build also had one more change of policy.
 The search for pages, at 1.5 to 2.5% of the cores, has gone from the profile. What is left is mostly the miss on the line itself.
 
 ## The design, and what else was weighed
@@ -50,7 +51,7 @@ The counter ran on four nodes of three cores, with 50 µs added, on a table of 5
 **The wrong guess** was to believe the first row. Neither rule lowered the share of chunks that were stale, and the first did not shorten the waits of `kernel-waits-behind-programs` in three pairs of runs.
 1bb62768 removes both. A quiet host might tell otherwise.
 
-Eight vCPUs did 69 and 87 MIPS on the same cores, a few seconds after they had turned to chunks. So crowding did not cost speed at this size, though 16 to 45 chunks were stale for each 100 that committed.
+Eight vCPUs did 51 to 113 MIPS on the same cores, a few seconds after they had turned to chunks. So crowding did not cost speed at this size, though 16 to 45 chunks were stale for each 100 that committed.
 
 ## Not built
 
@@ -66,7 +67,7 @@ The vCPU's side of the vote is now a state machine, `Coordinator`, which the exh
 A commit checks that the words of each line that it writes are as they were held. A random test compares the table of holds with a plain scan, for 200 vCPUs, and another damages proposals.
 `races table` races locks, counters, signals and forks on real nodes, through a suspension, a drain and a kill.
 
-The simulator runs a slice at a time, so only the real scenarios reach races between parts, or between a peek and a recall.
+The simulator runs a slice at a time, so only the real scenarios reach races between parts, or between a peek and a recall. `chunks-on-a-table` has four parts, and the others one.
 
 ## What stands in the way
 
