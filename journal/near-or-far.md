@@ -16,7 +16,7 @@ All of this applies only with `SPANVM_LINES=chunks`. Timings are single runs on 
 |---|---|---|
 | A home sees every peek and vote. It tells a node which pages only one of its vCPUs has named in several requests in a row, and those come whole. Each mistake makes the page four times as dear. | `policy/users.rs` | Dwelling |
 | Only reading pays rent at the node. A page that rivals have taken back three times is not bought for a prefetch. | `policy/grain.rs` | |
-| 256 misses that are dense, and cover four times the cache or are a fight for four pages or more, start renting. | `policy/scatter.rs` | Two rules that looked at written pages and at decompression; splitting, while chunks are allowed; the ban on far pages behind a slow link |
+| 256 misses that are dense, and cover four times the cache or are a fight for four pages or more, start renting. | `policy/scatter.rs` | Two rules that looked at written pages and at decompression; splitting, while chunks are allowed |
 | The vCPUs are spread while any node is busy with lines, also while only one works. They gather only if they commit under 50,000 instructions for each chunk that they lose. | `policy/far_steering.rs` | Five rules of steering by trial |
 | Linux does not compact ahead of need, boost its watermarks, or keep 22 MiB free for each node of a small guest. It sums its counters every two minutes. | The guest's `init` | |
 
@@ -46,6 +46,8 @@ A guest of 2 GiB with no setting changed took 20 s to reach the same speed, so r
 - **That stragglers wait for the kernel.** The counts for each vCPU say otherwise. The slowest does 11 to 25% of the median, and waits for *single lines* 60 to 70% of its time. It is another vCPU
   every few seconds. So its runahead has learned something wrong, and is slow to unlearn it.
 - **That lending would cure them.** With `SPANVM_LENDING=always` no vCPU waited for the kernel's pages, and the stragglers were the same.
+- **That the ban on far pages behind a slow link could go.** Only a gathered node knows that its link is slow, so it never held spread vCPUs back. Without it
+  `gathered-chunk-upsets` paused for 6 to 12 s after a loss on slow links. It is back.
 - **That ten nodes on 12 cores show what 30 do.** There the slowest vCPU did wait for the kernel, which misled us.
 
 ## What is left

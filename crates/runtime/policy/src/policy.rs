@@ -412,9 +412,9 @@ impl Policy {
         mean < MOST_SWEEPERS as f32 && self.uses(Heuristic::Sweep)
     }
 
-    /// Whether a program that misses a page should use it in a chunk.
+    /// Whether a program that misses a page should use it in a chunk. Gathered vCPUs behind a slow link keep their pages.
     pub fn is_far(&self, page: PageNumber) -> bool {
-        self.grains.of(page) == Grain::Line
+        self.grains.of(page) == Grain::Line && !self.working_set.is_link_slow()
     }
 
     /// Whether [seniority](crate::seniority) counts, on a node that runs so many vCPUs.
