@@ -10,6 +10,8 @@ use rustix::process::{self, Rlimit, getrlimit, setrlimit};
 use crate::Resource;
 
 const CGROUP_ROOT: &str = "/sys/fs/cgroup";
+/// In this mode Linux charges a mapping whole, whether or not it is touched.
+const STRICT_OVERCOMMIT: u64 = 2;
 
 /// One bound on a resource.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,9 +58,13 @@ pub fn free_disk_bytes(folder: &Path) -> Option<u64> {
     rustix::fs::statvfs(folder).ok().map(|disk| disk.f_bavail.saturating_mul(disk.f_frsize))
 }
 
-/// All the RAM that this process could ever have.
+/// All the RAM that this process could ever have. Huge pages that are reserved go only to programs that ask for them.
 pub fn memory_bytes() -> Option<u64> {
-    meminfo_bytes("MemTotal:").into_iter().chain(group_memory_bytes()).min()
+    let reserved = meminfo_bytes("Hugetlb:").unwrap_or(0);
+    let unreserved = meminfo_bytes("MemTotal:").map(|total| total.saturating_sub(reserved));
+    let is_strict = number("/proc/sys/vm/overcommit_memory") == Some(STRICT_OVERCOMMIT);
+    let committable = meminfo_bytes("CommitLimit:").filter(|_| is_strict);
+    [unreserved, committable, group_memory_bytes()].into_iter().flatten().min()
 }
 
 /// How many cores a node that this process is, or starts, takes itself to have.
@@ -82,11 +88,12 @@ fn meminfo_bytes(name: &str) -> Option<u64> {
     Some(field("/proc/meminfo", name)? << 10)
 }
 
-/// What a group uses now is mostly cache, which it would give up, so only its limit counts.
+/// What a group uses now is mostly cache, which it would give up, so only its limits count. Above `memory.high` a node would be
+/// throttled until it was taken for lost.
 fn group_memory_bytes() -> Option<u64> {
-    let limit =
-        |group: PathBuf| number(group.join("memory.max")).or(number(group.join("memory.limit_in_bytes")));
-    groups("memory").into_iter().filter_map(limit).min()
+    let files =
+        |group: PathBuf| ["memory.max", "memory.high", "memory.limit_in_bytes"].map(|it| group.join(it));
+    groups("memory").into_iter().flat_map(files).filter_map(number).min()
 }
 
 fn groups_threads_left() -> Option<u64> {
