@@ -2,12 +2,14 @@
 //!
 //! Workers log while they hold membership's lock, and most of all during a failover. A write may block for ever, on a
 //! hung disk or a full pipe. So each destination has a thread and a bounded queue, and lines that find it full are lost.
+//!
+//! The file has a bound too. When it is full its lines move to a second one, in place of those that were there.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -16,6 +18,7 @@ use parking_lot::{Condvar, Mutex};
 use tracing::Level;
 
 const MOST_QUEUED_BYTES: usize = 1 << 20;
+const MOST_FILE_BYTES: u64 = 16 << 20;
 /// How long a process that is ending waits for its last lines to be written.
 const FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -38,6 +41,12 @@ struct Queue {
     is_writing: bool,
 }
 
+/// The file in the node's folder.
+struct BoundedFile {
+    file: File,
+    path: PathBuf,
+}
+
 /// What `tracing` writes to, one whole line at a time.
 struct Spools(Vec<Arc<Spool>>);
 
@@ -48,7 +57,8 @@ impl Log {
         let identity = |file: &File| file.metadata().map(|metadata| (metadata.dev(), metadata.ino()));
         let stderr = File::from(io::stderr().as_fd().try_clone_to_owned()?);
         let stderr = (identity(&file)? != identity(&stderr)?).then_some(stderr);
-        let spools = [file].into_iter().chain(stderr).map(Spool::start).collect::<io::Result<Vec<_>>>()?;
+        let own = Spool::start(BoundedFile { file, path: path.into() });
+        let spools = [own].into_iter().chain(stderr.map(Spool::start)).collect::<io::Result<Vec<_>>>()?;
         let level =
             std::env::var("SPANVM_LOG").ok().and_then(|level| level.parse().ok()).unwrap_or(Level::INFO);
         let writer = Arc::new(Spools(SPOOLS.get_or_init(|| spools).clone()));
@@ -73,6 +83,21 @@ impl Write for &Spools {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
         self.0.iter().for_each(|spool| spool.push(line));
         Ok(line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Write for BoundedFile {
+    fn write(&mut self, lines: &[u8]) -> io::Result<usize> {
+        if self.file.metadata()?.len() >= MOST_FILE_BYTES {
+            // It is not renamed, since stderr may be the same file. On a full disk the newer lines are worth more than these.
+            let _ = fs::copy(&self.path, self.path.with_added_extension("1"));
+            self.file.set_len(0)?;
+        }
+        self.file.write(lines)
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -130,6 +155,21 @@ mod tests {
     use std::io::{BufRead, BufReader};
 
     use super::*;
+
+    #[test]
+    fn full_log_keeps_its_latest_lines_in_two_bounded_files() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("node.log");
+        let file = File::options().create(true).append(true).open(&path).unwrap();
+        let mut log = BoundedFile { file, path };
+        let line = |number: u64| format!("{number:1023}\n");
+        let (lines_in_file, last) = (MOST_FILE_BYTES / 1024, 3 * MOST_FILE_BYTES / 1024);
+        (0..=last).for_each(|number| log.write_all(line(number).as_bytes()).unwrap());
+        let read = |name| fs::read_to_string(folder.path().join(name)).unwrap();
+        assert!(read("node.log.1") == String::from_iter((last - lines_in_file..last).map(line)));
+        assert_eq!(read("node.log"), line(last));
+        assert_eq!(fs::read_dir(&folder).unwrap().count(), 2);
+    }
 
     #[test]
     fn blocked_log_keeps_what_fits_and_counts_the_rest() {
