@@ -18,6 +18,10 @@ use crate::detector::{HEARTBEAT, heartbeat_period};
 pub const KEEPALIVE: Duration = Duration::from_millis(50);
 /// TCP waits for 200 ms before it repeats a lost packet.
 const LEAST_LIMIT: Duration = Duration::from_millis(400);
+/// It then waits for twice as long. So an outage that swallows the first repeat silences a peer for up to 0.75 s.
+const LEAST_LIMIT_IN_OUTAGE: Duration = Duration::from_millis(800);
+/// A host that is up acknowledges every keepalive, even for a process that has stopped, though it may wait for 40 ms.
+const LEAST_OUTAGE: Duration = Duration::from_millis(150);
 const LIMIT_IN_GAPS: u32 = 6;
 /// A gap is remembered for at least so long, and at most for twice as long.
 const MEMORY: Duration = Duration::from_secs(600);
@@ -47,6 +51,8 @@ pub struct Gaps {
 struct Peer {
     watched_for: Duration,
     quiet_for: Duration,
+    /// Whether its host has been out of reach since it was last heard.
+    had_outage: bool,
 }
 
 impl Peer {
@@ -79,7 +85,15 @@ impl Gaps {
             if quiet_for < peer.quiet_for && peer.was_heard_after(SETTLED_AFTER) {
                 self.longest[0] = self.longest[0].max(peer.quiet_for);
             }
-            *peer = Peer { watched_for: peer.watched_for + step, quiet_for };
+            let had_outage = peer.had_outage && quiet_for >= peer.quiet_for;
+            *peer = Peer { watched_for: peer.watched_for + step, quiet_for, had_outage };
+        }
+    }
+
+    /// Takes the time for which each peer's host has acknowledged nothing, after a [look](Self::handle_look).
+    pub fn handle_acknowledgments(&mut self, unanswered_for: impl Fn(NodeId) -> Option<Duration>) {
+        for (&node, peer) in &mut self.peers {
+            peer.had_outage |= peer.quiet_for >= LEAST_OUTAGE && unanswered_for(node) >= Some(LEAST_OUTAGE);
         }
     }
 
@@ -97,6 +111,9 @@ impl Gaps {
 
     /// The peer that is overdue, if all the others are on time.
     pub fn overdue(&self) -> Option<NodeId> {
-        self.late().filter(|node| self.peers[node].quiet_for >= self.limit())
+        self.late().filter(|node| {
+            let Peer { quiet_for, had_outage, .. } = self.peers[node];
+            quiet_for >= self.limit() && (!had_outage || quiet_for >= LEAST_LIMIT_IN_OUTAGE)
+        })
     }
 }

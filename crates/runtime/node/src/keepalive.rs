@@ -35,6 +35,7 @@ pub(crate) fn run(transport: &Transport, disks: &Disks, watched: &Receiver<Vec<N
         peers.into_iter().for_each(|peers| gaps.watch(peers));
         gaps.peers().for_each(|peer| transport.send_keepalive(peer));
         gaps.handle_look(started.elapsed(), |peer| transport.quiet_for(peer));
+        gaps.handle_acknowledgments(|peer| transport.unanswered_for(peer));
         if gaps.late().is_some() && gaps.late() != was_late {
             disks.begin_test();
         }

@@ -275,6 +275,10 @@ impl Link {
         Some(sys::quiet_for(&self.connection()?.socket.stream).unwrap_or_default())
     }
 
+    pub fn unanswered_for(&self) -> Option<Duration> {
+        sys::unanswered_for(&self.connection()?.socket.stream).ok()
+    }
+
     /// Gives the peer something to acknowledge, so that a dead connection shows.
     pub fn probe(&self) {
         self.state().sender.push_probe();

@@ -94,6 +94,15 @@ pub fn read_stamped(socket: &impl AsRawFd, buffer: &mut [u8]) -> io::Result<(usi
 
 /// How long ago data last reached this host on a connection, whether or not it has been read.
 pub fn quiet_for(socket: &impl AsRawFd) -> io::Result<Duration> {
+    tcp_info(socket).map(|info| Duration::from_millis(info.tcpi_last_data_recv.into()))
+}
+
+/// How long ago the other host last acknowledged anything on a connection.
+pub fn unanswered_for(socket: &impl AsRawFd) -> io::Result<Duration> {
+    tcp_info(socket).map(|info| Duration::from_millis(info.tcpi_last_ack_recv.into()))
+}
+
+fn tcp_info(socket: &impl AsRawFd) -> io::Result<libc::tcp_info> {
     // SAFETY: it holds only numbers, for which zero is valid.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let (socket, mut length) = (socket.as_raw_fd(), size_of_val(&info) as libc::socklen_t);
@@ -101,7 +110,7 @@ pub fn quiet_for(socket: &impl AsRawFd) -> io::Result<Duration> {
     check(unsafe {
         libc::getsockopt(socket, libc::SOL_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut length)
     })?;
-    Ok(Duration::from_millis(info.tcpi_last_data_recv.into()))
+    Ok(info)
 }
 
 /// Lets as many connections wait to be accepted as the host allows, since a whole cluster dials at once.

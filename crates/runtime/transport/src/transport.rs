@@ -353,6 +353,11 @@ impl Transport {
         self.shared.peers.find(peer)?.urgent().quiet_for()
     }
 
+    /// How long ago the host of `peer` last acknowledged anything on that lane, which it does even for a process that has stopped.
+    pub fn unanswered_for(&self, peer: NodeId) -> Option<Duration> {
+        self.shared.peers.find(peer)?.urgent().unanswered_for()
+    }
+
     /// When a poll last found anything from `peer`, if only a new acknowledgment or a piece of a frame.
     pub fn last_heard(&self, peer: NodeId) -> Option<Instant> {
         let heard_ns = self.shared.peers.find(peer)?.contact.heard_ns.load(Ordering::Relaxed);
