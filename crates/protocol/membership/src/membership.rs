@@ -16,7 +16,7 @@ use crate::connections::Connections;
 use crate::detector::{Detector, HEARTBEAT};
 use crate::event::{Departure, Event, FreezeReason, Gate, Staged};
 use crate::leader::Leader;
-use crate::ledger::{Change, Command, DrainRefused, Ledger};
+use crate::ledger::{Change, Command, DrainRefused, Ledger, StopReason};
 use crate::log::Log;
 use crate::message::{Body, Message, Outbox};
 use crate::stagings::Stagings;
@@ -212,8 +212,17 @@ impl Membership {
 
     /// Asks once for leave to stop as if by a crash. Once [`Membership::status`] shows that, this node must stop.
     pub fn ask_to_be_excused(&mut self) {
-        if self.departure.is_none() && self.ledger().is_some_and(|ledger| ledger.can_excuse(self.me.id)) {
-            self.ask_leader(Body::Excuse);
+        self.ask_to_be_excused_for(StopReason::Signal);
+    }
+
+    /// The same, for a node whose memory is damaged.
+    pub fn ask_to_be_excused_for_damage(&mut self) {
+        self.ask_to_be_excused_for(StopReason::Damage);
+    }
+
+    fn ask_to_be_excused_for(&mut self, reason: StopReason) {
+        if self.departure.is_none() && self.ledger().is_some_and(|it| it.can_excuse(self.me.id, reason)) {
+            self.ask_leader(Body::Excuse(reason));
             self.settle(false);
         }
     }
@@ -349,7 +358,7 @@ impl Membership {
             }
             Body::Drain(node) => self.propose(Command::Drain(node)),
             Body::Gone(node) => self.propose(Command::Gone(node)),
-            Body::Excuse => self.propose(Command::Excuse(from)),
+            Body::Excuse(reason) => self.propose(Command::Excuse(from, reason)),
             Body::SpillRoom(pages) => self.propose(Command::SpillRoom(from, pages)),
             Body::Suspension(view, step) => self.propose(Command::Suspension(view, step)),
             Body::Disk(_, node, DiskNews::Lagging) if !self.lags_behind_two_others(node) => {}

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use spanvm_units::{DiskNews, Epoch, Member, NodeId, ViewId};
 
 use crate::event::{Departure, Event, Staged};
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, StopReason};
 use crate::record::Record;
 use crate::roll_call::Call;
 use crate::store;
@@ -49,7 +49,7 @@ pub(crate) enum Body {
     /// To the leader: the sender's disk takes no more of that parity, which is still whole.
     SecondParityStuck(ViewId),
     /// To the leader, from a member that cannot be drained, until the log shows that it may just go.
-    Excuse,
+    Excuse(StopReason),
     /// To the leader: a silent member is known to be gone. Whoever knows that repeats it.
     Gone(NodeId),
     /// To the leader, or to all if there is no log: the sender has refused a message in this view.

@@ -8,20 +8,37 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use spanvm_engine::Engine;
-use spanvm_units::PAGE_BYTES;
+use spanvm_units::{NodeId, PAGE_BYTES};
 
 const INTERVAL: Duration = Duration::from_millis(250);
 /// 2.5 MiB/s, as for a replica.
 const PAGES_AT_ONCE: usize = 160;
 
 /// Runs for as long as the process, and may hang with the disk.
-pub(crate) fn run(engine: &Engine) {
+pub(crate) fn run(engine: &Engine, me: NodeId) {
     let (mut next_page, can_be_spared) = (0, || engine.is_protected() && !engine.expects_loss());
     loop {
         sleep(INTERVAL);
-        next_page =
-            engine.pool().scrub(next_page, PAGES_AT_ONCE, || holds_for_two_commits(engine, can_be_spared));
+        next_page = engine.pool().scrub(next_page, PAGES_AT_ONCE, || may_stop(engine, me, can_be_spared));
         engine.pool().logs().scrub(PAGES_AT_ONCE * PAGE_BYTES, can_be_spared);
+    }
+}
+
+/// Another member's scrub may find damage at the same time, so this node needs the log's excuse, which one member has at a time.
+fn may_stop(engine: &Engine, me: NodeId, can_be_spared: impl Fn() -> bool) -> bool {
+    let is_excused = || engine.membership().excused == Some(me);
+    loop {
+        if is_excused() {
+            // An excuse cannot be given back, so it is used as soon as it can be.
+            if holds_for_two_commits(engine, &can_be_spared) {
+                return true;
+            }
+        } else if can_be_spared() {
+            engine.ask_to_be_excused_for_damage();
+        } else {
+            return false;
+        }
+        sleep(INTERVAL);
     }
 }
 

@@ -16,6 +16,14 @@ pub(crate) struct Applicant {
     pub admitted: bool,
 }
 
+/// Why a member wants to stop as if by a crash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum StopReason {
+    Signal,
+    /// Its memory is damaged, so it would be of no use to a snapshot.
+    Damage,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Admission {
     pub applicants: Vec<Applicant>,
@@ -74,12 +82,14 @@ impl Ledger {
         self.admission.departed.contains_key(&node) || self.followers().any(|member| member.id == node)
     }
 
-    pub fn can_excuse(&self, node: NodeId) -> bool {
+    pub fn can_excuse(&self, node: NodeId, reason: StopReason) -> bool {
         self.admission.excused.is_none()
             && !self.commits.exposed
             && (self.is_redundant() || self.commits.view.member(node).is_none())
             && self.can_spare(&[node])
-            && (self.is_suspension_in_vain() || self.could_be_saved_without(node))
+            && (reason == StopReason::Damage
+                || self.is_suspension_in_vain()
+                || self.could_be_saved_without(node))
     }
 
     /// Whether the others' folders would have room for a snapshot, beside all that a failover gives them.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use spanvm_units::{DiskNews, Epoch, Member, NodeId, View, ViewId};
 
-use super::Ledger;
+use super::{Ledger, StopReason};
 use crate::event::{Departure, Staged};
 use crate::suspension::SuspensionStep;
 
@@ -29,7 +29,7 @@ pub(crate) enum Command {
     /// The operator wants a member taken out.
     Drain(NodeId),
     /// A member that cannot be drained wants to stop all the same.
-    Excuse(NodeId),
+    Excuse(NodeId, StopReason),
     /// A node's spill file could grow to so many pages.
     SpillRoom(NodeId, u32),
     /// A step towards a snapshot.

@@ -23,6 +23,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use spanvm_units::{Epoch, MIN_PROTECTED_MEMBERS, NodeId, View};
 
+pub(crate) use self::admission::StopReason;
 use self::admission::{Admission, Applicant};
 pub(crate) use self::command::{Change, Command};
 use self::commits::Commits;
@@ -143,7 +144,7 @@ impl Ledger {
                 changes.push(Change::GoneNoted);
             }
             Command::Drain(node) => self.drain(node, changes),
-            Command::Excuse(node) if self.can_excuse(node) => {
+            Command::Excuse(node, reason) if self.can_excuse(node, reason) => {
                 self.admission.excused = Some(node);
                 changes.push(Change::Excused);
             }

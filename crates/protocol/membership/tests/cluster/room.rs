@@ -244,3 +244,12 @@ fn member_is_excused_only_if_the_rest_could_save_the_guest() {
         assert_eq!(world.status(node).excused, is_excused.then_some(node));
     }
 }
+
+#[test]
+fn one_damaged_member_is_excused_even_if_the_rest_could_not_save_the_guest() {
+    let mut world = World::start(Setup { spill_pages: RAM_PAGES / 4, ..Setup::new(3, 1) });
+    world.nodes.values_mut().for_each(|node| node.membership.ask_to_be_excused_for_damage());
+    world.run(secs(1));
+    let excused = world.members().into_iter().filter(|&node| world.status(node).excused == Some(node));
+    assert_eq!(excused.count(), 1);
+}
