@@ -1,7 +1,7 @@
 // The date, which Linux takes from the real-time clock only at boot.
 //
-// That clock leaps forward when the guest is resumed, which rings any alarm that it passes. Nothing here leaves the
-// guest, so the snapshot stays good.
+// That clock leaps forward after a suspension, a freeze or a loss, which rings any alarm that it passes. Nothing here leaves the
+// guest, so a snapshot stays good.
 
 #include <errno.h>
 #include <fcntl.h>
@@ -35,9 +35,12 @@ void *follow_real_time_clock(void *unused) {
     time_t last_lead_s = INT64_MAX;
     for (struct tm shown = {0}; ioctl(rtc, RTC_RD_TIME, &shown) == 0;) {
         time_t time = timegm(&shown), lead_s = time - now_ms() / 1000;
-        if (lead_s - LEAST_LEAP_S >= last_lead_s)
+        // Smaller leaps add up.
+        bool has_leapt = lead_s - LEAST_LEAP_S >= last_lead_s;
+        if (has_leapt)
             advance_date((struct timespec){.tv_sec = time + 1});
-        last_lead_s = lead_s;
+        if (has_leapt || lead_s < last_lead_s)
+            last_lead_s = lead_s;
         if (!sleep_until(rtc, time + ALARM_S))
             break;
     }

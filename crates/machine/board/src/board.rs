@@ -212,6 +212,11 @@ impl Board {
         self.rtc.advance_to(since_1970_ns, now);
     }
 
+    /// The same, by so much.
+    pub fn add_to_wall_clock(&mut self, step_ns: u64, now: GuestTime) {
+        self.rtc.advance_by(step_ns, now);
+    }
+
     /// Whether a client would learn anything that the snapshot does not hold: output, a frame, the halt, or that input has been taken.
     pub fn has_outrun_snapshot(&self, released: &Mark) -> bool {
         let shown =

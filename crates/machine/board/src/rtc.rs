@@ -1,7 +1,7 @@
 //! The goldfish real-time clock: nanoseconds since 1970, and one alarm.
 //!
 //! It is guest time plus a constant, so it never looks at a host's clock, and a failover cannot turn
-//! it back. The constant grows when the guest is resumed.
+//! it back. The constant grows when the guest is resumed, and by any time for which guest time stood.
 
 use serde::{Deserialize, Serialize};
 use spanvm_units::GuestTime;
@@ -71,7 +71,11 @@ impl Rtc {
     }
 
     pub fn advance_to(&mut self, time_ns: u64, now: GuestTime) {
-        self.at_boot_ns = self.at_boot_ns.wrapping_add(time_ns.saturating_sub(self.time_ns(now)));
+        self.advance_by(time_ns.saturating_sub(self.time_ns(now)), now);
+    }
+
+    pub fn advance_by(&mut self, step_ns: u64, now: GuestTime) {
+        self.at_boot_ns = self.at_boot_ns.wrapping_add(step_ns);
         self.schedule_alarm(now);
     }
 

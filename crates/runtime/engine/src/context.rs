@@ -14,6 +14,7 @@ use spanvm_sync::Mutex;
 use spanvm_units::{Access, Epoch, GuestTime, NodeId, PageNumber, ViewId};
 
 use crate::clock::Clock;
+use crate::date::CommittedLag;
 use crate::probe::Recordings;
 use crate::refusal::Refusals;
 use crate::turnover::Turnover;
@@ -38,6 +39,7 @@ pub(crate) struct Context {
     pub report: Mutex<Option<(ViewId, Epoch, Staged)>>,
     pub refusals: Refusals,
     pub redo: Option<Arc<RedoLog>>,
+    pub committed_lag: CommittedLag,
     pub epochs: AtomicU64,
     pub meter: Meter,
     pub turnover: Turnover,
@@ -70,6 +72,7 @@ impl Context {
             current_snapshot: AtomicU64::new(0),
             report,
             refusals: Refusals::default(),
+            committed_lag: CommittedLag::default(),
             epochs,
             meter: Meter::default(),
             turnover: Turnover::default(),

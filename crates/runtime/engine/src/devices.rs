@@ -27,6 +27,7 @@ use spanvm_sync::{Level, Mutex};
 use spanvm_units::{Epoch, GuestTime, PageNumber, output_window_bytes};
 use spanvm_vcpu::VcpuMessage;
 
+use crate::date::Date;
 use crate::node::LocalNode;
 use crate::scheduler::{Rank, Task};
 
@@ -69,6 +70,7 @@ struct State {
     next_disk_request: u64,
     alarm: Option<GuestTime>,
     pressure: Pressure,
+    date: Date,
 }
 
 impl Devices {
@@ -83,6 +85,7 @@ impl Devices {
         let is_open = node.view.resume.is_none() || node.view.shape.tolerance.unprotected_output;
         let gate = if is_open { Gate::Open } else { Gate::AwaitsCommit };
         let closed_at = (!is_open).then(|| node.now());
+        let date = Date::as_of_commit(node);
         let mut state = State {
             board,
             released,
@@ -94,6 +97,7 @@ impl Devices {
             next_disk_request,
             alarm,
             pressure,
+            date,
         };
         state.release();
         let (is_scheduled, pins, output_waits, exchange_waits, pressing_output_waits, halt_waits) =
@@ -164,6 +168,7 @@ impl Devices {
         let before = for_client(&state.board);
 
         state.excuse_client();
+        state.date.catch_up(node, &mut state.board);
         let progress = state.board.advance(wiring, node.now());
         pins.into_iter().for_each(|page| wiring.unpin(page));
         match progress {
@@ -199,10 +204,11 @@ impl Devices {
     }
 
     /// The board as this epoch leaves it.
-    pub fn cut(&mut self) -> Board {
+    pub fn cut(&mut self, node: &LocalNode) -> Board {
         (self.output_waits, self.exchange_waits, self.pressing_output_waits, self.halt_waits) =
             Default::default();
         let state = self.state.get_mut();
+        state.date.catch_up(node, &mut state.board);
         state.at_cut = state.board.mark();
         state.board.clone()
     }

@@ -20,6 +20,7 @@ mod checkpoint;
 mod chunker;
 mod clock;
 mod context;
+mod date;
 mod devices;
 mod dispatch;
 mod engine;

@@ -199,6 +199,7 @@ impl Dispatcher {
                 if self.node.cx.current_snapshot().is_some_and(|epoch| epoch.next() == self.node.epoch) {
                     board.handle_snapshot();
                     board.advance_wall_clock(self.node.cx.host.wall_clock().as_nanos() as u64, time);
+                    self.node.cx.committed_lag.forget();
                 }
                 self.devices = Some(Devices::new(&self.node, *board))
             }
@@ -326,10 +327,12 @@ impl Dispatcher {
 
     /// An epoch has committed. A peer's message may have said so already.
     pub fn commit(&self, epoch: Epoch) {
+        self.node.cx.committed_lag.handle_commit(epoch);
         self.stage_own(Event::Committed(epoch));
     }
 
     fn cut(&mut self) {
+        self.node.cx.committed_lag.handle_cut(&self.node);
         super::chunk::undo_all(self);
         // A guest that has stopped for a planned view has said so, and must stay stopped.
         let was_deferring = self.node.policy.grace.defers_rebuild();
@@ -378,8 +381,10 @@ impl Dispatcher {
         let vcpus = own
             .into_iter()
             .map(|state| (Part::Vcpu(state.vcpu.id()), SavedState::Vcpu(state.vcpu.clone().into())));
-        let devices =
-            self.devices.as_mut().map(|devices| (Part::Devices, SavedState::Devices(devices.cut().into())));
+        let devices = self
+            .devices
+            .as_mut()
+            .map(|devices| (Part::Devices, SavedState::Devices(devices.cut(&self.node).into())));
         vcpus
             .chain(devices)
             .map(|(part, state)| (part, Saved { state, time, crossing: Vec::new() }))
