@@ -29,6 +29,7 @@ toy: packages
 
 linux: packages
 	guest/linux/build --out $(GUESTS)/linux
+	install "$$(guest/linux/build-emulator)/qemu-x86_64" $(GUESTS)
 
 # The image for `spanvm-bench pooled`. Nothing else needs it, so `make` leaves it out.
 pooled: programs

@@ -78,6 +78,19 @@ packages_alone() {
     cached "packages-$(echo "$suite alone $*" | digest)" download_alone "$@"
 }
 
+download_source() {
+    say "downloading the source of $1 from Debian $suite"
+    prepare_apt
+    sed -i 'p; s/^deb /deb-src /' sources.list
+    { apt-get -c apt.conf -qq update && apt-get -c apt.conf -qq source --download-only "$1"; } || die "Debian $suite cannot supply that source"
+    mv ./*.orig.tar.* result/
+}
+
+# source_of NAME: prints a folder that holds the upstream archive of this source package.
+source_of() {
+    cached "source-$(echo "$suite $1" | digest)" download_source "$1"
+}
+
 # unpack TREE FOLDER…: unpacks the folders' packages, less their manuals and translations. No package's
 # script runs, so nothing needs to be emulated.
 unpack() {
