@@ -6,6 +6,9 @@
 
 **Cause,** as read. [Two commits](scrub-stops-a-node-beside-a-loss.md) show that every member outlived the find, but not that it will stay. Both scrubs see the same commits, and neither asks the log to be excused. It was so before that fix too.
 
-**This bug is open.** No fix was tried. The scrub could ask to be excused, as a node does that is told to stop, since the log excuses one at a time.
+**Fix.** The scrub asks the log to be excused, as a node does that is told to stop, and the log excuses one member at a time. The two commits follow the excuse.
+A node that is told to stop is excused only if the rest could save a snapshot. That does not hold for damage, or a node among small folders would keep it until a rebuild read it, as a second loss.
+
+**Not taken:** turns by the epoch's number, which need no message. A thread that is late between its look and its exit would stop in another's turn.
 
 **Test.** `tests/defects/cluster/two-scrubs-stop-together`.
