@@ -107,7 +107,7 @@ fuzzers: toy
 	fuzz/try
 
 test-programs: packages
-	cargo test --locked --workspace --no-run --tests
+	cargo test --locked --workspace --no-run
 
 # tests/README.md has the stages. `tests/run STAGE` runs one again.
 test: packages
