@@ -1,0 +1,40 @@
+# Running the tests side by side
+
+**The problem.** `make test` held 32 cores for 40 minutes, and recorded no times. Its stages ran one after another, and each of 563 scripts held four cores.
+A separate review drew 41 of them, and found that they used 0.66 of a core each. `make check` spent 37 CPU-minutes on tests.
+
+All figures are from an AMD EPYC of 32 cores, on four to eight cores that ran nothing else. The whole was not run when this was written.
+
+## What may share
+
+A cluster with protection judges time even where its script does not, since a starved node is evicted. So a script shares only if it is listed, and a new one does not.
+
+1. A search of each script and its helpers set aside all that read a clock, have a limit under 20 s, stop a process or a file system, shape a network, pin cores or have a large guest, and
+   the groups `stalls`, `placement`, `hangs`, `host-disks`, `protection` and `chunks`. That left 322 of the 526 that are not open.
+2. Those ran once with **four** to a lane of four cores. All passed, but for nine that met a wrongly linked emulator, and which passed two to a lane with the right one.
+3. Ten more were set aside, which used two cores, or one and a half for ten seconds.
+
+The other 312 took 2,990 s and 2,110 CPU-seconds in all, which is 0.71 of a core each. That count misses children that die with their namespace.
+
+| To a lane | Their share of 8 lanes, as counted from that | |
+|---|---|---|
+| 1 | At most 6.2 minutes | As before. |
+| **2** | At most 3.1 | Taken. It is half of the load that they passed at. |
+| 3 | At most 2.1 | One minute is not worth a flaky gate. |
+
+## The rest
+
+| | |
+|---|---|
+| Builds | The release, the tests, the guests and the lints run together. The lints have their own folder, or they would wait for Cargo's lock. |
+| `gigabytes` | It runs beside the simulator and the other tests that start no cluster, since its writes would hold up any other cluster's disk. |
+| `spanvm-verify` | Three runs on 16 cores, where it had six on 32. Four cores for each would save a third, but its limits were never tried so. |
+| Acceptance tests | Twelve parts, each with a lane and one cluster at a time. They had eight cores for each, and all 32 in common. |
+| The 39 open scripts | They moved to `make test-open`. They could fail the gate only by a set-up that failed, or by a wrong answer that was not their bug. |
+| `steered-counter` | It came in, and took 218 s on eight cores. Each of its faults waits up to 300 s for the nodes to choose chunks, so a change of steering can fail it. |
+| `make check` | Without the long searches its tests take 115 s on six cores, which is under a third. |
+
+**Not taken.** Idle-class builds under the timed scripts: a worker that waits for a core takes its host for loaded, and behaves differently. Admitting scripts by the lane's present load:
+two runs would never be alike, and a failure could not be reproduced.
+
+**What stands in the way** of 20 minutes is likely the 200 scripts that keep four cores each, many of which only sleep. Their times come with the first whole run.
