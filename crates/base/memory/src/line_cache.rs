@@ -245,10 +245,10 @@ impl LineCache {
         self.rights(way, tag).most().map(|access| (self.frame(way).to_bytes(), access))
     }
 
-    /// The hart is likely to use a line again soon.
+    /// The hart is likely to use a line again soon. Says whether the line has a way.
     #[inline]
-    pub fn foresee(&self, line: LineNumber) {
-        self.search(line).inspect(|&(way, tag)| self.tag(way).store(tag | tag::FORESEEN, Relaxed));
+    pub fn foresee(&self, line: LineNumber) -> bool {
+        self.search(line).inspect(|&(way, tag)| self.tag(way).store(tag | tag::FORESEEN, Relaxed)).is_some()
     }
 
     /// Where it lies, for as long as it lives.

@@ -31,7 +31,9 @@ pub use inspect::Touch;
 pub use interpreter::{Delegation, Followed, Progress, Standstill, Watch, follow_load, run};
 pub use interrupts::{Interrupt, InterruptController};
 pub use runahead::locks::run_to_lock;
-pub use runahead::{Plan, Runahead, RunaheadOptions, Sweep, Swept, Tariff, Want, run_ahead};
+pub use runahead::{
+    Company, Guessed, Links, Plan, Runahead, RunaheadOptions, Sweep, Swept, Tariff, Want, run_ahead,
+};
 pub use spin::run_looking_for_spin;
 pub use tlb::{Tlb, TlbSizes};
 pub use walk::Satp;

@@ -247,7 +247,7 @@ impl Grains {
     }
 
     /// A page is in the way of a stream of reads. Says whether it should come whole.
-    pub(crate) fn on_stream(&self, page: PageNumber) -> bool {
+    pub fn on_stream(&self, page: PageNumber) -> bool {
         if !self.regions.is_scattered(page) {
             _ = self.pay(page, PRICE) || self.pay(page, PRICE);
         }

@@ -54,6 +54,7 @@ pub use grace::RecoveryGrace;
 pub use grain::{Grain, Grains, LineUse, Upgrades};
 pub use grouping::{Activity, Grouping, Hosts, Space};
 pub use lending::{Attendance, Crowd, Lending, Outing, Outings};
+pub use line_streams::LineStreams;
 pub use load_control::{Effort, LoadControl, Term};
 pub use placement::{CachePages, Placer, Report};
 pub use policy::{Advice, History, Lookahead, Miss, Policy, Situation};

@@ -12,7 +12,6 @@ use crate::backoff::Backoff;
 use crate::boost::Boost;
 use crate::delegation::Scores;
 use crate::dirty_limit::Dirtying;
-use crate::line_streams::LineStreams;
 use crate::recent_pages::{RecentPages, RecentRequests};
 use crate::runahead::Accounts;
 use crate::seniority::{FEW_VCPUS, Polling};
@@ -73,7 +72,6 @@ pub struct History {
     pub quantum: Quantum,
     recent_loads: RecentLoads,
     streams: Streams,
-    line_streams: LineStreams,
     write_streak: WriteStreak,
     boost: Boost,
     backoff: Backoff,
@@ -499,18 +497,6 @@ impl Policy {
         let is_in_stream = history.streams.handle_use(page, access);
         // Runahead may have hidden the waits that start a stream.
         is_in_stream | (self.runahead.handle_use(page) && self.follows_stride(history, page, access))
-    }
-
-    /// A chunk is about to fetch a line for reading, and has used the one before it.
-    pub fn on_next_line(&self, history: &mut History, line: LineNumber) {
-        if self.uses(Heuristic::StridePrefetch) && history.line_streams.handle_successor(line) {
-            self.grains.on_stream(line.page());
-        }
-    }
-
-    /// A chunk reads a page whole. Returns one to prefetch.
-    pub fn on_near_read(&self, history: &mut History, page: PageNumber) -> Option<PageNumber> {
-        history.line_streams.handle_use(page).filter(|&next| self.grains.on_stream(next))
     }
 
     /// A vCPU must wait for a page that has been requested.

@@ -26,6 +26,19 @@ pub(super) enum Sight {
     NotRam,
 }
 
+impl Sight {
+    /// The aligned word at its address.
+    pub fn word(&self, address: u64) -> Option<u64> {
+        match self {
+            Sight::Page(frame, _) => Some(frame.load::<8>(offset_of(address))),
+            Sight::Line(bytes, _) => {
+                Some(u64::from_le_bytes(*bytes[address as usize % LINE_BYTES..].first_chunk()?))
+            }
+            _ => None,
+        }
+    }
+}
+
 impl Mmu<'_> {
     /// As [`Mmu::spot`]. When it has made a guess it fails once, so that the hart can be saved.
     #[inline]
@@ -164,9 +177,49 @@ impl Mmu<'_> {
         };
         self.speculation().has_touched_lines = true;
         if matches!(sight, Sight::Line(..)) && self.speculation().rounds == 0 {
-            self.bus.lines().inspect(|lines| lines.foresee(line));
+            self.bus.lines().inspect(|lines| _ = lines.foresee(line));
         }
         sight
+    }
+
+    /// The word at an address, if that is aligned and the node has it. Its line is not [foreseen](spanvm_memory::LineCache::foresee).
+    #[inline]
+    pub(super) fn word_at(&mut self, address: u64) -> Option<u64> {
+        if !self.may_point(address) {
+            return None;
+        }
+        let in_line = self.readable_line(address).and_then(|line| {
+            let lines = self.bus.lines()?;
+            let Spot { frame, offset, .. } = Spot::in_line(lines.frame(lines.way_of(line)?), address);
+            Some(frame.load::<8>(offset))
+        });
+        in_line.or_else(|| self.look(address).ok()?.word(address))
+    }
+
+    /// The line at an address, if the node lacks it. One that is here is foreseen.
+    #[inline]
+    pub(super) fn absent_line(&mut self, address: u64) -> Option<LineNumber> {
+        match self.readable_line(address) {
+            Some(line) if self.bus.lines().is_some_and(|lines| lines.foresee(line)) => None,
+            Some(line) if self.bus.is_rented(line.page()) => Some(line),
+            _ => match self.look(address) {
+                Ok(Sight::Absent(origin)) => origin.map(|origin| origin.line),
+                _ => None,
+            },
+        }
+    }
+
+    /// The line at an address, if the leaves have it.
+    #[inline]
+    fn readable_line(&self, address: u64) -> Option<LineNumber> {
+        line_of(
+            address,
+            self.tlb.leaf(address).filter(|leaf| self.regime.permits(leaf.flags, Purpose::Load))?,
+        )
+    }
+
+    pub(super) fn may_point(&self, word: u64) -> bool {
+        word.is_multiple_of(size_of::<u64>() as u64) && self.could_be_mapped(word)
     }
 
     pub(super) fn could_be_mapped(&self, address: u64) -> bool {

@@ -9,6 +9,7 @@
 //! translations. It does use its vCPU's TLB, and so reads only frames that are on loan, and leaves the TLB warm.
 
 pub(crate) mod buffer;
+mod links;
 pub(crate) mod locks;
 mod memory;
 mod policy;
@@ -30,6 +31,7 @@ use crate::assist::{Assist, Core};
 use crate::instruction::Register;
 use crate::mmu::Mmu;
 use crate::{Bus, Exit, Hart, Tlb};
+pub use links::{Company, Links};
 pub use policy::Plan;
 use policy::Policy;
 use resumption::STACK_BYTES;
@@ -77,6 +79,15 @@ impl Want {
     pub fn line(&self) -> Option<LineNumber> {
         if let Self::Line(line, _) = *self { Some(line) } else { None }
     }
+}
+
+/// An access for which a line has been guessed.
+#[derive(Clone, Copy, Debug)]
+pub struct Guessed {
+    pc: u64,
+    address: u64,
+    /// The line.
+    pub line: LineNumber,
 }
 
 /// One vCPU's runahead. It may be replaced by a new one at any time.
@@ -176,6 +187,23 @@ impl Runahead {
         self.speculation.as_mut().map(|speculation| mem::take(&mut speculation.wanted)).unwrap_or_default()
     }
 
+    /// Makes the pass that has just begun end when it guesses one of these virtual lines, which are given by their numbers.
+    pub fn end_at(&mut self, border: &[u64]) {
+        self.speculation.iter_mut().for_each(|speculation| speculation.border.extend_from_slice(border));
+    }
+
+    /// What the pass or round that has just ended has guessed, in order, if its tariff is for [`Links`].
+    pub fn take_guesses(&mut self) -> Vec<Guessed> {
+        self.speculation.as_mut().map(|speculation| mem::take(&mut speculation.guesses)).unwrap_or_default()
+    }
+
+    /// What the latest pass has found has led to another batch, by [`Links`].
+    pub fn handle_linked(&mut self, wanted: &[Want]) {
+        if let Some(speculation) = &mut self.speculation {
+            self.policy.handle_batch(0, wanted, &mut speculation.sites);
+        }
+    }
+
     /// How many instructions its passes and rounds have run, once they have ended.
     pub fn instructions(&self) -> u64 {
         self.instructions
@@ -219,7 +247,7 @@ impl Runahead {
     }
 
     /// Keeps only what has been learned.
-    fn stop(&mut self) {
+    pub fn stop(&mut self) {
         self.end_stage();
         if let Some(speculation) = self.speculation.take() {
             self.sites = speculation.end();
@@ -311,6 +339,16 @@ fn run_resumption<C: Core>(core: &mut C) {
         let find = has_found.then_some((hart.retired() - before, last_miss.line));
         sites.handle_exploration(Exploration { pc: from.pc, line: from.miss.line, find });
     }
+}
+
+/// Looks at memory as a pass does, and returns what that has wanted.
+fn speculate(hart: &Hart, tlb: &mut Tlb, bus: &mut impl Bus, look: impl FnOnce(&mut Mmu)) -> Vec<Want> {
+    tlb.begin_speculating(Speculation::begin(Default::default(), Default::default(), false));
+    look(&mut Mmu::new(hart, tlb, bus));
+    let mut speculation = tlb.end_speculating();
+    let wanted = mem::take(&mut speculation.wanted);
+    speculation.end();
+    wanted
 }
 
 fn speculation(tlb: &mut Tlb) -> &mut Speculation {

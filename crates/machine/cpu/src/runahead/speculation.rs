@@ -5,13 +5,13 @@ use std::mem;
 use std::sync::Mutex;
 use std::thread::{self, ThreadId};
 
-use spanvm_units::{Access, LINE_BYTES, LineNumber, PageNumber};
+use spanvm_units::{Access, LINE_BYTES, PageNumber};
 
-use super::Want;
 use super::buffer::{Origin, Slots, StoreBuffer};
 use super::policy::Guess;
 use super::resumption::{Miss, Resumptions};
 use super::sites::Sites;
+use super::{Guessed, Want};
 use crate::{Exit, Hart};
 
 /// A pass ends when it has saved so many, which take about 0.8 MiB.
@@ -28,6 +28,9 @@ pub(crate) struct Speculation {
     pub(super) buffer: StoreBuffer,
     pub(super) wanted: Vec<Want>,
     wanted_pages: Vec<PageNumber>,
+    pub(super) guesses: Vec<Guessed>,
+    /// The virtual lines, by their numbers, at which the pass ends.
+    pub(super) border: Vec<u64>,
     pub(super) resumptions: Resumptions,
     /// They are on loan from the [`Runahead`](super::Runahead).
     pub(super) sites: Sites,
@@ -68,6 +71,8 @@ impl Speculation {
         self.buffer.clear();
         self.wanted.clear();
         self.wanted_pages.clear();
+        self.guesses.clear();
+        self.border.clear();
         self.resumptions.clear();
         let sites = mem::take(&mut self.sites);
         SPARE.lock().expect("nothing panics under the lock").push((thread::current().id(), self));
@@ -77,15 +82,19 @@ impl Speculation {
     /// Puts a guess in the place of a line that is absent.
     pub(super) fn guess(&mut self, address: u64, origin: Option<Origin>, access: Access) {
         self.buffer.add_line(address, &self.guess.bytes(), origin, access);
-        if self.rounds > 0 && address % LINE_BYTES as u64 >= self.sites.tariff.overhang_from_byte {
-            let next = origin.map(|origin| LineNumber(origin.line.0 + 1)).filter(|next| next.offset() > 0);
-            self.wanted.extend(next.map(|next| Want::Line(next, Access::Read)));
-        }
         self.last_miss = Miss { address, line: origin.map(|origin| origin.line) };
     }
 
     /// A line has been guessed for the hart's next instruction. Returns an exit if the hart is not to go on.
     pub fn handle_guess(&mut self, hart: &Hart) -> Option<Exit> {
+        if let Miss { address, line: Some(line) } = self.last_miss
+            && self.sites.tariff.has_links
+        {
+            self.guesses.push(Guessed { pc: hart.pc, address, line });
+            if self.rounds == 0 && self.border.contains(&(address / LINE_BYTES as u64)) {
+                return Some(Self::FOUND);
+            }
+        }
         for earlier in self
             .resumptions
             .queue

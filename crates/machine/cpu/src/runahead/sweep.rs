@@ -14,7 +14,7 @@ use spanvm_memory::LineCache;
 use spanvm_units::{Access, LINE_BYTES, LineNumber, PAGE_BYTES};
 
 use super::memory::Sight;
-use super::{Speculation, Want};
+use super::{Want, speculate};
 use crate::mmu::{Mmu, offset_of};
 use crate::{Bus, Hart, Satp, Tlb};
 
@@ -383,33 +383,5 @@ impl Layout {
     fn links(&self) -> impl Iterator<Item = u8> {
         let words = (self.last_offset() + UNSEEN_BYTES).min(MOST_ITEM_BYTES) / POINTER_BYTES;
         (0..words as u8).filter(|&word| self.doubts[usize::from(word)] < MOST_DOUBTS)
-    }
-}
-
-/// Looks at memory as a pass does, and returns what that has wanted.
-fn speculate(hart: &Hart, tlb: &mut Tlb, bus: &mut impl Bus, look: impl FnOnce(&mut Mmu)) -> Vec<Want> {
-    tlb.begin_speculating(Speculation::begin(Default::default(), Default::default(), false));
-    look(&mut Mmu::new(hart, tlb, bus));
-    let mut speculation = tlb.end_speculating();
-    let wanted = mem::take(&mut speculation.wanted);
-    speculation.end();
-    wanted
-}
-
-impl Sight {
-    fn word(&self, address: u64) -> Option<u64> {
-        match self {
-            Sight::Page(frame, _) => Some(frame.load::<8>(offset_of(address))),
-            Sight::Line(bytes, _) => {
-                Some(u64::from_le_bytes(*bytes[(address % LINE) as usize..].first_chunk()?))
-            }
-            _ => None,
-        }
-    }
-}
-
-impl Mmu<'_> {
-    fn may_point(&self, word: u64) -> bool {
-        word.is_multiple_of(POINTER_BYTES) && self.could_be_mapped(word)
     }
 }

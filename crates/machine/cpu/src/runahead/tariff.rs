@@ -16,8 +16,8 @@ pub struct Tariff {
     pub(super) least_resumptions: usize,
     /// A site that is known is explored at one miss in so many.
     pub(super) explored_one_in: u32,
-    /// What a pointer leads to is taken to go on in the next line, if it starts so far into its own.
-    pub(super) overhang_from_byte: u64,
+    /// Whether guesses are kept for [`Links`](super::Links).
+    pub(super) has_links: bool,
     /// A resumption goes so much further than the pass went before the same instruction missed again. Beyond that it would
     /// only repeat the pass.
     pub(super) detour_instructions: u64,
@@ -35,7 +35,7 @@ impl Tariff {
         most_rounds: 8,
         least_resumptions: 4,
         explored_one_in: 128,
-        overhang_from_byte: u64::MAX,
+        has_links: false,
         detour_instructions: u64::MAX,
         has_one_trail: false,
     };
@@ -43,13 +43,13 @@ impl Tariff {
     /// For lines that are only peeked at, on a core that has nothing else to do.
     pub const PEEKED: Self = Self {
         line_instructions: 600,
-        miss_instructions: 120_000,
+        miss_instructions: 40_000,
         most_trips_per_batch: 6,
         scale: 2,
         most_rounds: 16,
         least_resumptions: 2,
         explored_one_in: 1024,
-        overhang_from_byte: 24,
+        has_links: true,
         detour_instructions: 96,
         has_one_trail: true,
     };

@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicBool;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use spanvm_cpu::{AccessFault, Exit, Hart, Interrupt, Tlb};
+use spanvm_cpu::{AccessFault, Company, Exit, Hart, Interrupt, Links, Tlb};
 use spanvm_jit::{MOST_OVERRUN, Translator};
 use spanvm_memory::LineCache;
 use spanvm_units::{Access, PageNumber, VcpuId};
@@ -34,6 +34,8 @@ pub struct Lockstep<'a> {
     /// The count of retired instructions at the last miss. Until it grows, the instruction is half walked.
     missed_at: Option<u64>,
     meddler: Option<Meddler<'a>>,
+    links: Option<Links>,
+    pub linked_lines: u64,
     pub misses: u64,
     pub exits: u64,
 }
@@ -44,7 +46,19 @@ impl<'a> Lockstep<'a> {
         let [translated, oracle] =
             [(); 2].map(|()| Side { hart: hart.clone(), tlb: Tlb::new(), ram: Ram::new(end) });
         let random = ChaCha8Rng::seed_from_u64(seed);
-        Self { translator, translated, oracle, random, missed_at: None, meddler: None, misses: 0, exits: 0 }
+        let (missed_at, meddler, links, linked_lines, misses, exits) = Default::default();
+        Self {
+            translator,
+            translated,
+            oracle,
+            random,
+            missed_at,
+            meddler,
+            links,
+            linked_lines,
+            misses,
+            exits,
+        }
     }
 
     /// Gives the translated hart a cache of so many lines, from which it is then served most of its pages.
@@ -61,6 +75,11 @@ impl<'a> Lockstep<'a> {
     /// Has this called at some of the disturbances, with the translated hart.
     pub fn meddle(&mut self, meddler: impl FnMut(&Translator, &Hart, &mut Tlb, &mut Ram) + 'a) {
         self.meddler = Some(Box::new(meddler));
+    }
+
+    /// Has the translated hart traced now and then, and given what links lead to at its misses.
+    pub fn follow_links(&mut self) {
+        self.links = Some(Links::default());
     }
 
     pub fn line_misses(&self) -> u64 {
@@ -94,7 +113,10 @@ impl<'a> Lockstep<'a> {
     pub fn step_for(&mut self, most: u64) -> Exit {
         let (limit, attention) = (self.random.random_range(1..=most), self.random.random_bool(0.02));
         let (before, Side { hart, tlb, ram }) = (self.oracle.hart.clone(), &mut self.translated);
-        let exit = self.translator.run(hart, tlb, ram, limit, &AtomicBool::new(attention));
+        let exit = match self.links.as_mut().filter(|links| links.is_tracing()) {
+            Some(links) => links.trace(hart, tlb, ram, limit),
+            None => self.translator.run(hart, tlb, ram, limit, &AtomicBool::new(attention)),
+        };
         let done = hart.retired() - before.retired();
         assert!(done <= limit + MOST_OVERRUN, "{done} instructions ran with a limit of {limit}");
         if !self.catch_up(exit) {
@@ -135,6 +157,16 @@ impl<'a> Lockstep<'a> {
         let Side { tlb, ram, hart } = &mut self.translated;
         if let Exit::Miss { page, access } = exit {
             ram.grant(tlb, page, access);
+            if let Some(links) = &mut self.links {
+                links.handle_round_trip();
+                if let Company::Item(wanted) | Company::Window(wanted) =
+                    links.handle_miss(hart, tlb, ram, page)
+                {
+                    let wanted = [wanted, links.follow(hart, tlb, ram)].concat();
+                    self.linked_lines += wanted.len() as u64;
+                    wanted.into_iter().for_each(|want| ram.grant_wanted(tlb, want));
+                }
+            }
             (self.missed_at, self.misses) = (Some(hart.retired()), self.misses + 1);
         }
         for Side { hart, .. } in [&mut self.translated, &mut self.oracle] {

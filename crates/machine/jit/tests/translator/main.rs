@@ -5,6 +5,7 @@ mod chunks;
 mod fences;
 mod hostile;
 mod lines;
+mod links;
 mod lockstep;
 #[allow(dead_code, reason = "the interpreter's tests use the rest")]
 #[path = "../../../cpu/tests/hart/machine.rs"]

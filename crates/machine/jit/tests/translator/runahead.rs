@@ -21,10 +21,10 @@ const STACK: u64 = RAM_BASE + 0x1_0000;
 pub const NEAR: u64 = RAM_BASE + 0x2_0000;
 pub const TABLE: Range<u64> = RAM_BASE + (4 << 20)..RAM_BASE + (8 << 20);
 /// Puts the next of some random numbers in `a0`, from the state in `s2`.
-const DRAW: &str = "li t0, 6364136223846793005; mul s2, s2, t0; addi s2, s2, 1; srli a0, s2, 32";
+pub const DRAW: &str = "li t0, 6364136223846793005; mul s2, s2, t0; addi s2, s2, 1; srli a0, s2, 32";
 
 /// RAM that refuses whatever a runahead must not ask for.
-struct Watched<'a>(&'a mut Ram);
+pub struct Watched<'a>(pub &'a mut Ram);
 
 impl Bus for Watched<'_> {
     fn frame(&mut self, page: PageNumber, access: Access) -> Lookup {
@@ -54,7 +54,7 @@ impl Bus for Watched<'_> {
 }
 
 /// Runs a pass or a round to its end, in pieces.
-fn finish(translator: &Translator, runahead: &mut Runahead, tlb: &mut Tlb, ram: &mut Ram) -> Vec<Want> {
+pub fn finish(translator: &Translator, runahead: &mut Runahead, tlb: &mut Tlb, ram: &mut Ram) -> Vec<Want> {
     while !translator.run_ahead(runahead, tlb, &mut Watched(ram), 7000, &NEVER) {}
     runahead.take_wanted()
 }

@@ -21,6 +21,7 @@ pub struct Tally {
     pub exits: u64,
     pub misses: u64,
     pub line_misses: u64,
+    pub linked_lines: u64,
 }
 
 /// Runs the program of a seed for at least so many instructions, and panics if the two harts ever differ.
@@ -65,6 +66,7 @@ pub fn run_with<'a>(
         exits: pair.exits,
         misses: pair.misses,
         line_misses: pair.line_misses(),
+        linked_lines: pair.linked_lines,
     }
 }
 

@@ -14,18 +14,16 @@
 //! of system calls. The holds end before the vCPU waits for anything or runs for long, and at a cut.
 
 mod peeked;
-mod pointers;
 
 use std::time::Duration;
 
 use spanvm_chunks::Coordinator;
-use spanvm_cpu::{Hart, Runahead, RunaheadOptions, Tariff};
+use spanvm_cpu::{Hart, Links, Runahead, RunaheadOptions, Tariff};
 use spanvm_memory::{Frame, PageBytes};
-use spanvm_policy::Conflicts;
+use spanvm_policy::{Conflicts, LineStreams};
 use spanvm_units::{Access, LineNumber, PageNumber};
 
 pub(crate) use self::peeked::Peeked;
-pub(crate) use self::pointers::Pointers;
 
 /// A chunk of so many instructions is worth a commit of its own.
 pub(crate) const SIZABLE_INSTRUCTIONS: u64 = 20_000;
@@ -38,7 +36,8 @@ pub(crate) struct Chunker {
     pub lines: Peeked,
     pub undo: NearUndo,
     pub runahead: Runahead,
-    pub pointers: Pointers,
+    pub links: Links,
+    pub streams: LineStreams,
     pub conflicts: Conflicts,
     pub open: Option<Chunk>,
     pub coordinator: Coordinator,
@@ -145,7 +144,8 @@ impl Chunker {
             coordinator: Coordinator::default(),
             holds_until: Duration::ZERO,
             end_of_trail: None,
-            pointers: Pointers::default(),
+            links: Links::default(),
+            streams: LineStreams::default(),
             swept_at,
         }
     }
@@ -195,6 +195,7 @@ impl Chunker {
     }
 
     pub fn sweep(&mut self, now: Duration) {
+        self.links.handle_sweep(self.lines.cache());
         self.lines.sweep();
         self.swept_at = (now, self.coordinator.requests());
     }

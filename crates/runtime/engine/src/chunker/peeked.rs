@@ -13,12 +13,16 @@ use spanvm_units::{Access, Footprint, LineNumber, NodeId, PageNumber, Rights, Us
 /// A line that a second chunk has used stays through so many sweeps.
 const REUSED_LINES_SWEEPS: u8 = 6;
 
+const PAGE_FILTER_WORDS: usize = 1024;
+
 pub(crate) struct Peeked {
     cache: LineCache,
     /// One for each way that has had a line since the last sweep, in the order in which they came.
     copies: Vec<Copy>,
     /// For each such way, the position of its copy plus one.
     positions: Box<[u16]>,
+    /// A bit for each hash of a page that may have a line here.
+    pages: Box<[u64; PAGE_FILTER_WORDS]>,
     /// What the open chunk has assumed of the counters that it has loaded.
     slacks: FxHashMap<(usize, Words), Slack>,
 }
@@ -39,6 +43,7 @@ impl Peeked {
             positions: sparse_table(cache.ways()),
             cache,
             copies: Vec::new(),
+            pages: Box::new([0; _]),
             slacks: FxHashMap::default(),
         }
     }
@@ -52,6 +57,7 @@ impl Peeked {
         let Some(way) = self.way_for(line) else { return };
         if self.cache.line_in(way) != Some(line) {
             self.cache.assign(way, Some(line));
+            add_page(&mut self.pages, line.page());
         }
         conflicts.rights_to(line).inspect(|&rights| self.cache.restrict(way, rights));
         self.cache.frame(way).write(bytes);
@@ -86,6 +92,10 @@ impl Peeked {
 
     /// Drops a page's lines, so that its frame may be used. Says no if the open chunk has used any of them.
     pub fn drop_page(&self, page: PageNumber) -> bool {
+        let (word, bit) = filter_bit(page);
+        if self.pages[word] & bit == 0 {
+            return true;
+        }
         let ways = Vec::from_iter(page.lines().filter_map(|line| self.cache.way_of(line)));
         let is_unused = ways.iter().all(|&way| self.cache.footprint(way).is_none());
         ways.into_iter().filter(|_| is_unused).for_each(|way| self.cache.assign(way, None));
@@ -127,7 +137,8 @@ impl Peeked {
         for (&Copy { ref seen, way, .. }, line, footprint) in self.used() {
             let slack_of = |words| self.slacks.get(&(way, words)).copied();
             let proposal = proposals.entry(home_of(line.page())).or_default();
-            proposal.push(line, footprint, [seen, &content(&self.cache, way)], slack_of);
+            let now = if is_changed(footprint) { &content(&self.cache, way) } else { seen };
+            proposal.push(line, footprint, [seen, now], slack_of);
         }
         proposals.into_iter().map(|(home, proposal)| (home, proposal.into())).collect()
     }
@@ -136,9 +147,9 @@ impl Peeked {
     pub fn end_chunk(&mut self, has_committed: bool, may_stay: bool, conflicts: &Conflicts) {
         let cache = &self.cache;
         for copy in &mut self.copies {
-            let Some(Footprint { stored, added, .. }) = cache.footprint(copy.way) else { continue };
+            let Some(footprint) = cache.footprint(copy.way) else { continue };
             match has_committed {
-                _ if (stored | added[0] | added[1]).is_empty() => {}
+                _ if !is_changed(footprint) => {}
                 true => copy.seen = content(cache, copy.way),
                 false => cache.frame(copy.way).write(&bytemuck::cast(copy.seen)),
             }
@@ -160,13 +171,15 @@ impl Peeked {
     /// Keeps only the lines that the open chunk has used, that a runahead has come to, or that chunks keep using.
     pub fn sweep(&mut self) {
         let (cache, mut kept) = (&self.cache, 0);
+        self.pages.fill(0);
         self.copies.retain_mut(|Copy { way, sweeps_left, .. }| {
             let is_regular = std::mem::replace(sweeps_left, sweeps_left.saturating_sub(1)) > 0;
             let stays = cache.take_foreseen_in(*way) || is_regular || cache.footprint(*way).is_some();
             kept += u16::from(stays);
             self.positions[*way] = if stays { kept } else { 0 };
-            if !stays {
-                cache.assign(*way, None);
+            match cache.line_in(*way).filter(|_| stays) {
+                Some(line) => add_page(&mut self.pages, line.page()),
+                None => cache.assign(*way, None),
             }
             stays
         });
@@ -195,6 +208,21 @@ impl Peeked {
     fn seen(&self, way: usize) -> &LineWords {
         &self.copies[usize::from(self.positions[way]) - 1].seen
     }
+}
+
+/// Whether a line may differ from what was seen.
+#[inline]
+fn is_changed(Footprint { stored, added, .. }: Footprint) -> bool {
+    !(stored | added[0] | added[1]).is_empty()
+}
+
+fn filter_bit(page: PageNumber) -> (usize, u64) {
+    (page.index() / u64::BITS as usize % PAGE_FILTER_WORDS, 1 << (page.0 % u64::BITS))
+}
+
+fn add_page(filter: &mut [u64; PAGE_FILTER_WORDS], page: PageNumber) {
+    let (word, bit) = filter_bit(page);
+    filter[word] |= bit;
 }
 
 #[inline]

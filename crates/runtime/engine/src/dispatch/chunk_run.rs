@@ -3,12 +3,14 @@
 //! A chunk never uses both the frame and the lines of one page. It ends where it holds no lock, if it can, since a lock is
 //! elided only if it is taken and given up within one chunk.
 
+mod ahead;
+
 use std::time::Duration;
 
 use spanvm_coherence::TlbId;
-use spanvm_cpu::{Bus, Exit, Lookup, Runahead, Tlb, Want};
+use spanvm_cpu::{Bus, Exit, Links, Lookup, Runahead, Tlb};
 use spanvm_memory::{Frame, LineCache};
-use spanvm_policy::{Conflicts, History};
+use spanvm_policy::{Conflicts, History, LineStreams};
 use spanvm_profile::Count;
 use spanvm_units::{Access, GuestTime, LineNumber, PageNumber, Rights, Words};
 
@@ -16,15 +18,13 @@ use super::chunk::Chunks;
 use super::prefetch::is_rented;
 use super::{Dispatcher, prefetch};
 use crate::backend::{Backend, Executor};
-use crate::chunker::{Chunk, Chunker, NearUndo, Peeked, Pointers, SIZABLE_INSTRUCTIONS, Sequel, Stage};
+use crate::chunker::{Chunk, Chunker, NearUndo, Peeked, SIZABLE_INSTRUCTIONS, Sequel, Stage};
 use crate::vcpus::VcpuState;
 
 /// The vCPU's timer waits for the chunk.
 const LONGEST_CHUNK: Duration = Duration::from_millis(8);
 /// A chunk that should end goes on for so many blocks to leave a lock.
 const MOST_OVERTIME: u32 = 200;
-/// So many lines of a trail are left for leaving a lock.
-const LINES_AFTER_END: usize = 3;
 /// An instruction that has missed so often is left to the vCPU's own hart, whose pins ensure progress.
 const MOST_MISSES: u32 = 8;
 
@@ -43,6 +43,7 @@ pub(super) enum Need {
 struct Run<'a> {
     chunk: &'a mut Chunk,
     runahead: &'a mut Runahead,
+    links: &'a mut Links,
     conflicts: &'a Conflicts,
     end_of_trail: &'a mut Option<LineNumber>,
     executor: Executor<'a>,
@@ -56,7 +57,7 @@ struct ChunkBus<'a> {
     tlb: TlbId,
     lines: &'a mut Peeked,
     undo: &'a mut NearUndo,
-    pointers: &'a mut Pointers,
+    streams: &'a mut LineStreams,
     history: &'a mut History,
     is_ahead: bool,
     missed_line: Option<(LineNumber, Words)>,
@@ -68,7 +69,7 @@ struct ChunkBus<'a> {
 /// Runs for at most a slice, and counts the instructions.
 pub(super) fn run(&mut Chunks { guest, slot, ref mut state }: &mut Chunks, instructions: &mut u64) -> Need {
     let VcpuState { vcpu, context, history, chunker, .. } = state;
-    let Chunker { lines, undo, pointers, runahead, conflicts, end_of_trail, open, .. } =
+    let Chunker { lines, undo, streams, runahead, links, conflicts, end_of_trail, open, .. } =
         chunker.as_deref_mut().expect("it has chunks");
     let chunk = open.as_mut().expect("a chunk is open");
     let (before, ahead_before) = (chunk.instructions(), runahead.instructions());
@@ -81,24 +82,17 @@ pub(super) fn run(&mut Chunks { guest, slot, ref mut state }: &mut Chunks, instr
             tlb: id,
             lines,
             undo,
-            pointers,
+            streams,
             history,
             is_ahead,
             missed_line,
             is_refused,
             bought,
         };
-        let mut run = Run { chunk, runahead, conflicts, end_of_trail, executor, tlb, bus };
+        let mut run = Run { chunk, runahead, links, conflicts, end_of_trail, executor, tlb, bus };
         let mut need = run.go_on();
         if let Need::Lines(lines) | Need::Trail(lines) = &mut need {
-            let is_far = |line: LineNumber| is_rented(guest, line.page());
-            lines.extend(
-                run.bus
-                    .pointers
-                    .take_lines(run.tlb, run.bus.lines.cache(), is_far)
-                    .into_iter()
-                    .map(|line| (line, Access::Read)),
-            );
+            run.links.handle_round_trip();
             // Runahead must guess what counts as rented, even if the chunk has the whole page.
             for page in guest.node.cpus.tlbs().take_guarded(slot, lines) {
                 guest.node.policy.grains.buy(page);
@@ -121,51 +115,18 @@ impl Run<'_> {
                 Stage::Ahead { missed, is_deep } if !self.chunk.is_hurried => {
                     Some(self.run_ahead(missed, is_deep))
                 }
-                Stage::Fetching { is_deep } if !self.chunk.is_hurried && self.runahead.resume() => {
-                    Some(self.run_ahead(None, is_deep))
-                }
                 Stage::Ahead { is_deep, .. } | Stage::Fetching { is_deep } => {
-                    self.chunk.is_ending |= is_deep && self.chunk.instructions() >= SIZABLE_INSTRUCTIONS;
-                    let cache = self.bus.lines.cache();
-                    let last = self.end_of_trail.filter(|_| is_deep).and_then(|line| cache.way_of(line));
-                    last.inspect(|&way| cache.restrict(way, Rights::default()));
-                    self.chunk.stage = Stage::Running;
-                    None
+                    let need = if self.chunk.is_hurried { None } else { self.look_further(is_deep) };
+                    if need.is_none() {
+                        self.stop_looking(is_deep);
+                    }
+                    need
                 }
                 Stage::Voting(..) => unreachable!("a chunk that is prepared does not run"),
             };
             if let Some(need) = need {
                 return need;
             }
-        }
-    }
-
-    fn run_ahead(&mut self, missed: Option<(LineNumber, Access)>, is_deep: bool) -> Need {
-        self.bus.is_ahead = true;
-        if !self.executor.run_ahead(self.runahead, self.tlb, &mut self.bus) {
-            self.chunk.stage = Stage::Ahead { missed, is_deep };
-            return Need::Core;
-        }
-        self.chunk.stage = Stage::Fetching { is_deep };
-        let wanted = self.runahead.take_wanted();
-        // Only arrays that are read pay towards their pages. What is written, or found by a pointer, is likely to be shared.
-        let read =
-            wanted.iter().filter(|want| missed.is_some() && matches!(want, Want::Line(_, Access::Read)));
-        let (read, policy) = (read.filter_map(Want::line), &self.bus.guest.node.policy);
-        policy.grains.on_finds(read.clone());
-        let is_next = |line: &LineNumber| {
-            self.bus.lines.cache().is_used(LineNumber(line.0.saturating_sub(1))) == Some(true)
-        };
-        read.filter(is_next).for_each(|line| policy.on_next_line(self.bus.history, line));
-        let mut lines = prefetch::sort_by_grain(self.bus.guest, &wanted);
-        if is_deep && missed.is_some() {
-            *self.end_of_trail = lines.iter().nth_back(LINES_AFTER_END).map(|&(line, _)| line);
-        }
-        lines.extend(missed.filter(|missed| lines.first().is_none_or(|first| first.0 != missed.0)));
-        match missed {
-            _ if lines.is_empty() => Need::Core,
-            Some(_) if is_deep => Need::Trail(lines),
-            _ => Need::Lines(lines),
         }
     }
 
@@ -183,6 +144,8 @@ impl Run<'_> {
             self.executor.execute(&mut chunk.hart, self.tlb, &mut self.bus, 1)
         } else if done >= slice_end || node.cpus.is_kicked(self.bus.slot) {
             return Some(Need::Core);
+        } else if self.links.is_tracing() {
+            self.links.trace(&mut chunk.hart, self.tlb, &mut self.bus, length - done)
         } else {
             // The pieces double, so that a spin on a stale word is soon seen.
             let limit = (length.min(slice_end) - done).min(done + SIZABLE_INSTRUCTIONS / 4);
@@ -211,7 +174,10 @@ impl Run<'_> {
                 self.handle_troubled(line, words, access)
             }
             _ if self.bus.is_refused => Some(Need::Commit(Sequel::Hart)),
-            Some((line, _)) if self.is_far(line, access) || !self.bus.lines.drop_page(page) => {
+            Some((line, _)) if self.is_far(line, access) => self.handle_far_miss(line, access),
+            Some((line, _)) if !self.bus.lines.drop_page(page) => {
+                // Or else the next chunk would use one of its lines again first, and the page would never come.
+                self.bus.note_bought(page);
                 self.handle_far_miss(line, access)
             }
             _ if self.chunk.is_hurried => Some(Need::Commit(Sequel::Hart)),
@@ -222,27 +188,14 @@ impl Run<'_> {
     fn handle_far_miss(&mut self, line: LineNumber, access: Access) -> Option<Need> {
         let node = &self.bus.guest.node;
         if node.cpus.tlbs().is_guarded(self.bus.slot, line.page()) {
-            return Some(Need::Restart(line.page()));
+            let may_end = self.chunk.instructions() >= SIZABLE_INSTRUCTIONS && !self.bus.lines.holds_lock();
+            return Some(if may_end { Need::Commit(Sequel::Chunk) } else { Need::Restart(line.page()) });
         } else if !self.bus.lines.has_room_for(line) {
             return Some(Need::Commit(Sequel::Chunk));
         }
         node.count(Count::Misses, 1);
         node.count(Count::LineMisses, 1);
-        let cost = node.policy.miss_instructions(true).filter(|_| !self.chunk.is_ending);
-        let cost = cost.filter(|_| self.chunk.claims.is_empty());
-        Some(match cost.and_then(|cost| self.runahead.handle_miss(&self.chunk.hart, &self.bus, cost)) {
-            Some(plan) => {
-                self.runahead.start(&self.chunk.hart);
-                self.run_ahead(Some((line, access)), plan.is_deep())
-            }
-            None => {
-                // An item often goes on in the next line, which costs far less than another round trip. The last gets a way for sure.
-                let next = Some(LineNumber(line.0 + 1)).filter(|next| next.page() == line.page());
-                Need::Lines(
-                    next.map(|next| (next, Access::Read)).into_iter().chain([(line, access)]).collect(),
-                )
-            }
-        })
+        Some(self.look_ahead((line, access)))
     }
 
     /// The line is here, but it ends a trail, or some of the words are hot or claimed.
@@ -283,6 +236,15 @@ impl Run<'_> {
     }
 }
 
+impl ChunkBus<'_> {
+    /// A page's lines are to be dropped when the chunk ends.
+    fn note_bought(&mut self, page: PageNumber) {
+        if !self.bought.contains(&page) {
+            self.bought.push(page);
+        }
+    }
+}
+
 impl Bus for ChunkBus<'_> {
     fn frame(&mut self, page: PageNumber, access: Access) -> Lookup {
         let (guest, writes) = (self.guest, access == Access::Write);
@@ -293,8 +255,7 @@ impl Bus for ChunkBus<'_> {
         if self.is_refused || !self.lines.drop_page(page) {
             return Lookup::Missing;
         }
-        let is_in_stride = guest.node.policy.on_tlb_fill(self.history, page, access, true);
-        if is_in_stride {
+        if guest.node.policy.on_tlb_fill(self.history, page, access, true) {
             prefetch::follow_stride(guest, self.history);
         }
         match guest.memory(|memory| memory.map_near(page, access, self.tlb, self.is_ahead)) {
@@ -303,15 +264,7 @@ impl Bus for ChunkBus<'_> {
                 Lookup::Writable(frame)
             }
             Some(frame) => {
-                let next = guest
-                    .node
-                    .policy
-                    .on_near_read(self.history, page)
-                    .filter(|&next| guest.node.is_ram(next));
-                next.inspect(|&next| _ = guest.memory(|memory| memory.prefetch((next, Access::Read))));
-                if is_in_stride || next.is_some() {
-                    self.pointers.scan(frame);
-                }
+                self.follow_stream(page);
                 Lookup::Present(frame)
             }
             None => Lookup::Missing,
@@ -353,9 +306,8 @@ impl Bus for ChunkBus<'_> {
     }
 
     fn note_line_hit(&mut self, line: LineNumber) -> bool {
-        if prefetch::handle_sampled_hit(self.guest, self.history, line) && !self.bought.contains(&line.page())
-        {
-            self.bought.push(line.page());
+        if prefetch::handle_sampled_hit(self.guest, self.history, line) {
+            self.note_bought(line.page());
         }
         false
     }

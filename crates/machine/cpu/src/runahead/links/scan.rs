@@ -1,0 +1,145 @@
+//! A scan: fetching what an array of pointers leads to, a *window* at a time, while the program goes through it in order.
+//!
+//! That is how a chained table is swept, written out or rehashed. A pass finds little there, since each step depends on the
+//! content of the last item. The scan knows the *border*: the first few items beyond its window. It moves on when the real hart
+//! or a pass comes to one of those, and so it ends by itself if the program skips most items or leaves the array.
+
+use spanvm_memory::LineCache;
+use spanvm_units::{LINE_BYTES, LineNumber};
+
+use super::shapes::{Site, Target};
+use super::trace::Array;
+use super::{Finder, Item};
+
+const LINE: u64 = LINE_BYTES as u64;
+/// In entries of the array.
+const FIRST_WINDOW: u64 = 64;
+const LARGEST_WINDOW: u64 = 1024;
+/// Two windows' items must fit in the cache, beside what a pass finds.
+const WAYS_PER_ENTRY: u64 = 16;
+const BORDER_ITEMS: usize = 12;
+const BORDER_ENTRIES: u64 = 128;
+/// A scan ends if nothing has come to its border during so many misses, or so many sweeps of the cache.
+const MOST_IDLE_MISSES: u32 = 512;
+const MOST_IDLE_SWEEPS: u32 = 8;
+const MOST_BLIND_MOVES: u32 = 6;
+const PAYING_ARRIVALS: u32 = 2;
+
+pub(super) struct Scan {
+    pub site: Site,
+    /// The address of the first entry beyond the window.
+    next: u64,
+    stride: u64,
+    target: Target,
+    window: u64,
+    /// Virtual lines, by their numbers. It is empty while the scan is due to move on.
+    border: Vec<u64>,
+    /// The lines that have been fetched for this window and for the last, and not used.
+    unused: [Vec<LineNumber>; 2],
+    /// How often something has come to its border.
+    arrivals: u32,
+    idle_misses: u32,
+    idle_sweeps: u32,
+    /// How often in a row it has moved on without a border.
+    blind_moves: u32,
+}
+
+impl Scan {
+    pub fn new(Array { site, reached, stride, .. }: Array, target: Target) -> Self {
+        let (border, unused, arrivals, idle_misses, idle_sweeps, blind_moves) = Default::default();
+        let (next, window) = (reached.wrapping_add(stride), FIRST_WINDOW / 2);
+        Self {
+            site,
+            next,
+            stride,
+            target,
+            window,
+            border,
+            unused,
+            arrivals,
+            idle_misses,
+            idle_sweeps,
+            blind_moves,
+        }
+    }
+
+    pub fn border(&self) -> &[u64] {
+        &self.border
+    }
+
+    /// Whether an array is the one that it is ahead in.
+    pub fn is_ahead_in(&self, array: &Array) -> bool {
+        self.next.wrapping_sub(array.reached) <= 2 * LARGEST_WINDOW * self.stride
+    }
+
+    pub fn has_paid(&self) -> bool {
+        self.arrivals >= PAYING_ARRIVALS
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.idle_misses > MOST_IDLE_MISSES
+            || self.idle_sweeps > MOST_IDLE_SWEEPS
+            || self.blind_moves > MOST_BLIND_MOVES
+    }
+
+    /// The real hart or a pass lacks an address. Says whether the scan should move on.
+    pub fn handle_miss(&mut self, address: u64) -> bool {
+        self.idle_misses += 1;
+        self.border.is_empty() || self.border.contains(&(address / LINE))
+    }
+
+    /// Takes up the items of the next window, and asks for the array's own lines beyond it. Says whether any item is absent.
+    pub fn move_on(&mut self, finder: &mut Finder) -> bool {
+        let ways = finder.mmu.bus.lines().map_or(0, LineCache::ways) as u64;
+        let window = if self.idle_sweeps > 2 { self.window / 2 } else { 2 * self.window };
+        self.window = window.min(ways / WAYS_PER_ENTRY).clamp(FIRST_WINDOW, LARGEST_WINDOW);
+        self.blind_moves = if self.border.is_empty() { self.blind_moves + 1 } else { 0 };
+        self.arrivals += u32::from(!self.border.is_empty());
+        let (start, before) = (self.next, finder.wanted_lines());
+        for _ in 0..self.window {
+            let Some(pointer) = finder.mmu.word_at(self.next) else { break };
+            Item::at(finder.mmu, pointer, self.target, 1.0).inspect(|&item| finder.take_up(item));
+            self.next = self.next.wrapping_add(self.stride);
+        }
+        let has_items = finder.wanted_lines() > before;
+        if has_items {
+            self.unused.swap(0, 1);
+            self.unused[0].clear();
+            (self.idle_misses, self.idle_sweeps) = (0, 0);
+        }
+        let bytes = self.next.wrapping_sub(start) + (2 * self.window + BORDER_ENTRIES) * self.stride;
+        for entry in (0..bytes).step_by(self.stride.max(LINE) as usize).map(|it| start.wrapping_add(it)) {
+            if !finder.want(entry) {
+                self.unused[0].extend(finder.mmu.tlb.far_line_at(entry));
+            }
+        }
+        self.find_border(finder);
+        has_items
+    }
+
+    /// Lines have been asked for on its account.
+    pub fn handle_wanted(&mut self, lines: impl Iterator<Item = LineNumber>) {
+        self.unused[0].extend(lines);
+    }
+
+    /// The cache is about to drop the lines that nothing has foreseen.
+    pub fn handle_sweep(&mut self, cache: &LineCache) {
+        self.idle_sweeps += 1;
+        for unused in &mut self.unused {
+            unused.retain(|&line| cache.is_used(line) == Some(false));
+            unused.iter().for_each(|&line| _ = cache.foresee(line));
+        }
+    }
+
+    /// It stays empty if the next entry has yet to come, or if passes have found the items there.
+    fn find_border(&mut self, finder: &mut Finder) {
+        self.border.clear();
+        for entry in (0..BORDER_ENTRIES).map(|number| self.next.wrapping_add(number * self.stride)) {
+            let Some(pointer) = finder.mmu.word_at(entry).filter(|_| self.border.len() < BORDER_ITEMS) else {
+                break;
+            };
+            let item = Item::at(finder.mmu, pointer, self.target, 1.0).map(|item| item.address);
+            self.border.extend(item.filter(|&it| finder.mmu.absent_line(it).is_some()).map(|it| it / LINE));
+        }
+    }
+}
