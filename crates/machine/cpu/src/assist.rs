@@ -173,9 +173,14 @@ impl Assist<'_> {
     /// Executes an instruction that does not jump, from a copy of the page that `pc` is in.
     ///
     /// Fails if the hart cannot simply go on with the next one: it has trapped, has changed its privilege,
-    /// its address space or its translations, has an interrupt due, or has an exit.
+    /// its address space or its translations, has an interrupt due, has [followed a load](Bus::follows_loads), or has an exit.
     pub fn execute(&mut self, source: &PageBytes) -> Result<(), Option<Exit>> {
-        interpreter::run_from_copy(self.hart, self.tlb, self.bus, source)
+        let outcome = interpreter::run_from_copy(self.hart, self.tlb, self.bus, source);
+        let has_missed = matches!(outcome, Err(Some(Exit::Miss { access: Access::Read, .. })));
+        if has_missed && self.bus.follows_loads() && interpreter::follow_load(self.hart, self.tlb, self.bus) {
+            return Err(None);
+        }
+        outcome
     }
 
     /// The windows that the hart may use now.

@@ -86,6 +86,16 @@ pub trait Bus {
         false
     }
 
+    /// Whether a load of words that the hart may only write is to be [followed](crate::follow_load) with no exit.
+    fn follows_loads(&self) -> bool {
+        false
+    }
+
+    /// A load has been followed.
+    fn note_followed(&mut self, _load: crate::Followed) {
+        unreachable!("only a bus that keeps what followed loads have assumed may have them")
+    }
+
     /// The hart has fenced these translations in the TLB that it runs with, which may not be its only one.
     fn note_fence(&mut self, _range: Option<Range<u64>>, _asid: Option<u16>) {}
 

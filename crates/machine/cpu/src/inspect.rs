@@ -5,7 +5,7 @@
 use spanvm_memory::Frame;
 use spanvm_units::{Access, LineNumber, PAGE_BYTES, PageNumber};
 
-use crate::decode::{decode, length};
+use crate::decode::decode;
 use crate::instruction::AtomicOp;
 use crate::instruction::Instruction::{self, *};
 use crate::mmu::offset_of;
@@ -50,13 +50,9 @@ impl Tlb {
     }
 
     pub(crate) fn next_instruction(&self, hart: &Hart) -> Option<Instruction> {
-        Some(self.next_with_length(hart)?.0)
-    }
-
-    pub(crate) fn next_with_length(&self, hart: &Hart) -> Option<(Instruction, u8)> {
         let offset = Some(offset_of(hart.pc)).filter(|&offset| offset <= PAGE_BYTES - 4)?;
         let bits = self.code_frame(hart)?.load::<4>(offset) as u32;
-        Some((decode(bits), length(bits)))
+        Some(decode(bits))
     }
 }
 

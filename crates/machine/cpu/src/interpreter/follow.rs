@@ -4,12 +4,11 @@
 //! drift. Adding something untainted keeps that so, and so does storing it back where it came from. A branch on it bounds
 //! the drift. Any other use needs the exact value.
 
-use std::sync::atomic::AtomicBool;
-
 use spanvm_planted::planted;
 use spanvm_units::{LineNumber, Use, WORD_BYTES, Words};
 
-use super::run_stretch;
+use super::fetch::{CodePage, DecodeCache, Decoded};
+use super::{Flow, Stretch};
 use crate::hart::Destination;
 use crate::inspect::accessed_by;
 use crate::instruction::Instruction::{self, *};
@@ -44,56 +43,76 @@ pub struct Followed {
 }
 
 struct Follower<'a> {
-    hart: &'a mut Hart,
-    tlb: &'a mut Tlb,
-    bus: &'a mut dyn Bus,
+    stretch: Stretch<'a>,
+    code: Option<CodePage>,
     loads: Vec<Followed>,
+    /// The registers that any of them taints.
+    tainted: u32,
 }
 
 /// Runs a hart's next instruction, which loads words that it may only write, as if it only added to them. It goes on until
-/// the value is dead, and so are those of any more such loads on the way.
+/// the value is dead, and so are those of any more such loads on the way. The bus [hears of each](Bus::note_followed).
 ///
-/// It does nothing if that instruction cannot be followed. The bus must be [tentative](Bus::is_tentative).
-pub fn follow_load(hart: &mut Hart, tlb: &mut Tlb, bus: &mut dyn Bus) -> Vec<Followed> {
-    let mut follower = Follower { hart, tlb, bus, loads: Vec::new() };
-    follower.load();
-    for _ in 0..MOST_INSTRUCTIONS {
-        if follower.loads.iter().all(|load| load.tainted == 0) || follower.follow_next().is_none() {
-            break;
+/// It does nothing, and says so, if that instruction cannot be followed. The bus must be [tentative](Bus::is_tentative).
+pub fn follow_load(hart: &mut Hart, tlb: &mut Tlb, bus: &mut dyn Bus) -> bool {
+    let stretch = Stretch { mmu: Mmu::new(hart, tlb, bus), hart };
+    let mut follower = Follower { stretch, code: None, loads: Vec::new(), tainted: 0 };
+    DecodeCache::with(|cache| {
+        follower.fetch(cache).and_then(|decoded| follower.load(decoded));
+        for _ in 0..MOST_INSTRUCTIONS {
+            if follower.tainted == 0 || follower.fetch(cache).and_then(|it| follower.follow(it)).is_none() {
+                break;
+            }
         }
+    });
+    for load in &follower.loads {
+        let slack = load.slack.filter(|_| load.tainted == 0);
+        follower.stretch.mmu.bus.note_followed(Followed { slack, ..*load });
     }
-    follower.loads.iter_mut().filter(|load| load.tainted != 0).for_each(|load| load.slack = None);
-    follower.loads
+    !follower.loads.is_empty()
 }
 
 impl Follower<'_> {
-    fn load(&mut self) -> Option<()> {
-        let (instruction, length) = self.tlb.next_with_length(self.hart)?;
+    #[inline]
+    fn fetch(&mut self, cache: &mut DecodeCache) -> Option<Decoded> {
+        let pc = self.stretch.hart.pc;
+        let (code, bits) = self
+            .code
+            .and_then(|code| Some((code, code.read(pc)?)))
+            .or_else(|| self.stretch.fetch(pc).ok())?;
+        self.code = Some(code);
+        Some(*cache.decode(pc, bits))
+    }
+
+    fn load(&mut self, Decoded { instruction, length, .. }: Decoded) -> Option<()> {
         let (rd, bytes, destination, range): (_, _, fn(_) -> _, _) = match instruction {
             Ld(i) => (i.rd, 8, Destination::Signed, SIGNED),
             Lw(i) => (i.rd, 4, Destination::Signed, SIGNED_WORD),
             Lwu(i) => (i.rd, 4, Destination::Unsigned, UNSIGNED_WORD),
             _ => return None,
         };
-        let address =
-            accessed_by(instruction, self.hart).filter(|address| address.is_multiple_of(bytes as u64))?;
+        let address = accessed_by(instruction, self.stretch.hart)
+            .filter(|address| address.is_multiple_of(bytes as u64))?;
         let (line, Spot { frame, offset, .. }) = self.counter(address, bytes, Purpose::Load)?;
         let value = if bytes == 8 { frame.load::<8>(offset) } else { frame.load::<4>(offset) };
-        self.hart.deliver(destination(rd), bytes, value);
-        self.hart.retire(length);
+        self.stretch.hart.deliver(destination(rd), bytes, value);
+        self.stretch.hart.retire(length);
         let (words, slack) = (Words::touched(address, bytes), Some((-MOST_DRIFT, MOST_DRIFT)));
         self.loads.push(Followed { line, words, slack, address, tainted: 0 });
         self.handle_write(rd, Some((self.loads.len() - 1, range)));
         Some(())
     }
 
-    fn follow_next(&mut self) -> Option<()> {
-        let (instruction, length) = self.tlb.next_with_length(self.hart)?;
+    #[inline]
+    fn follow(&mut self, decoded @ Decoded { instruction, length, .. }: Decoded) -> Option<()> {
         let (rd, sources) = instruction.integer_registers()?;
-        let taint = |source: Register| self.loads.iter().position(|it| it.tainted >> source.index() & 1 != 0);
+        let taint = |source: Register| {
+            let bit = self.tainted & 1 << source.index();
+            (bit != 0).then(|| self.loads.iter().position(|it| it.tainted & bit != 0))?
+        };
         let is_from = |load: usize, words| {
             let Followed { address, words: loaded, .. } = self.loads[load];
-            accessed_by(instruction, self.hart) == Some(address) && loaded.len() == words
+            accessed_by(instruction, self.stretch.hart) == Some(address) && loaded.len() == words
         };
         let sum = match (instruction, sources.map(taint)) {
             (_, [None, None]) => None,
@@ -115,12 +134,14 @@ impl Follower<'_> {
             _ if planted("escaped-hot-value") => None,
             _ => return None,
         };
-        static AT_ONCE: AtomicBool = AtomicBool::new(true);
-        let before = self.hart.retired;
-        run_stretch(self.hart, self.tlb, self.bus, 1, &AT_ONCE);
-        if self.hart.retired == before {
-            return self.load();
+        let (pc, code) = (self.stretch.hart.pc, self.code?);
+        let next = pc.wrapping_add(length.into());
+        match self.stretch.execute(&instruction, move |pc| code.read(pc), pc, next) {
+            Ok(Flow::Next) => self.stretch.hart.pc = next,
+            Ok(Flow::Jump(target)) => self.stretch.hart.pc = target,
+            Err(_) => return self.load(decoded),
         }
+        self.stretch.hart.retired += 1;
         self.handle_write(rd, sum);
         Some(())
     }
@@ -129,10 +150,14 @@ impl Follower<'_> {
     /// a range.
     fn handle_write(&mut self, register: Register, sum: Option<(usize, (i128, i128))>) {
         let bit = 1 << register.index() & !1;
-        self.loads.iter_mut().for_each(|load| load.tainted &= !bit);
+        if self.tainted & bit != 0 {
+            self.loads.iter_mut().for_each(|load| load.tainted &= !bit);
+            self.tainted &= !bit;
+        }
         if let Some((load, range)) = sum {
             self.loads[load].tainted |= bit;
-            self.keep_within(load, (self.hart.get(register) as i64).into(), range);
+            self.tainted |= bit;
+            self.keep_within(load, (self.stretch.hart.get(register) as i64).into(), range);
         }
     }
 
@@ -145,7 +170,7 @@ impl Follower<'_> {
         is_first: bool,
     ) -> Option<()> {
         let is_unsigned = matches!(branch, Bltu(_) | Bgeu(_));
-        let read = |register| match self.hart.get(register) {
+        let read = |register| match self.stretch.hart.get(register) {
             bits if is_unsigned => i128::from(bits),
             bits => i128::from(bits as i64),
         };
@@ -170,7 +195,7 @@ impl Follower<'_> {
     }
 
     fn store_back(&mut self, load: usize, store: SType, length: u8) -> Option<()> {
-        let (Followed { address, words, .. }, value) = (self.loads[load], self.hart.get(store.rs2));
+        let (Followed { address, words, .. }, value) = (self.loads[load], self.stretch.hart.get(store.rs2));
         let (_, Spot { frame, offset, .. }) =
             self.counter(address, words.len() * WORD_BYTES, Purpose::Store)?;
         if words.len() == 2 {
@@ -178,22 +203,22 @@ impl Follower<'_> {
         } else {
             frame.store::<4>(offset, value)
         }
-        self.hart.retire(length);
+        self.stretch.hart.retire(length);
         Some(())
     }
 
     /// Finds a value's bytes in a line, for an access that is then made.
     fn counter(&mut self, address: u64, bytes: usize, purpose: Purpose) -> Option<(LineNumber, Spot)> {
-        let mut mmu = Mmu::new(self.hart, self.tlb, self.bus);
+        let mmu = &mut self.stretch.mmu;
         let line =
             LineNumber::containing(mmu.translate(address, purpose).ok()?.base + offset_of(address) as u64)?;
         let is_moved = self.loads.iter().any(|load| load.address == address && load.line != line);
-        let found = self.bus.lines().filter(|_| !is_moved)?.hit(
+        let found = mmu.bus.lines().filter(|_| !is_moved)?.hit(
             line,
             Use::add(bytes),
             Words::touched(address, bytes),
         )?;
-        self.hart.end_reservation();
+        self.stretch.hart.end_reservation();
         Some((line, Spot::in_line(found, address)))
     }
 }

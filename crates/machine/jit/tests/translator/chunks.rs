@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use spanvm_chunks::{LineWords, Proposal, Slack};
-use spanvm_cpu::{Bus, Exit, Hart, Lookup, Tlb, follow_load};
+use spanvm_cpu::{Bus, Exit, Followed, Hart, Lookup, Tlb, follow_load};
 use spanvm_jit::{Options, Translator};
 use spanvm_memory::{Frame, LineBytes, LineCache, LineFrame};
 use spanvm_units::{Access, Footprint, GuestTime, LineNumber, PageNumber, Rights, Use, VcpuId, Words};
@@ -31,6 +31,7 @@ struct Memory {
     cache: LineCache,
     are_lines_used: bool,
     missed: Option<(LineNumber, Words)>,
+    slacks: BTreeMap<(usize, Words), Slack>,
 }
 
 struct Rig {
@@ -62,6 +63,19 @@ impl Bus for Memory {
         self.missed = Some((line, words));
     }
 
+    fn follows_loads(&self) -> bool {
+        true
+    }
+
+    fn note_followed(&mut self, Followed { line, words, slack, .. }: Followed) {
+        if let Some((least, most)) = slack {
+            let known = self.slacks.entry((line.0 as usize, words)).or_insert((least, most));
+            *known = (known.0.max(least), known.1.min(most));
+        } else {
+            self.note_read(line, words);
+        }
+    }
+
     fn seal(&mut self, _: PageNumber) -> Option<Frame> {
         Some(self.code)
     }
@@ -72,6 +86,14 @@ impl Bus for Memory {
 
     fn now(&self) -> GuestTime {
         GuestTime(1)
+    }
+}
+
+impl Memory {
+    fn note_read(&self, line: LineNumber, words: Words) {
+        let readable = self.cache.standing(line).0.readable | words;
+        self.cache.note(line.0 as usize, Use::Load, words);
+        self.cache.restrict(line.0 as usize, Rights { readable, writable: Words::ALL });
     }
 }
 
@@ -91,7 +113,14 @@ impl Rig {
         Self {
             code_page: DATA,
             tlb: Tlb::new(),
-            memory: Memory { code, data, cache, are_lines_used: false, missed: None },
+            memory: Memory {
+                code,
+                data,
+                cache,
+                are_lines_used: false,
+                missed: None,
+                slacks: BTreeMap::new(),
+            },
         }
     }
 
@@ -131,7 +160,7 @@ impl Rig {
             memory.cache.clear_footprint(way);
             memory.cache.frame(way).write(&to_bytes(&seen[way]));
         }
-        let mut slacks = BTreeMap::<_, Slack>::new();
+        memory.slacks.clear();
         loop {
             let exit = match translator {
                 Some(translator) => translator.run(&mut hart, tlb, memory, 1000, &attention),
@@ -142,26 +171,17 @@ impl Rig {
                 Exit::Miss { .. } => memory.missed.take().unwrap(),
                 _ => continue,
             };
-            let loads = follow_load(&mut hart, tlb, memory);
-            let unfollowed = loads.is_empty().then_some((line, words, None));
-            for (line, words, slack) in loads.iter().map(|it| (it.line, it.words, it.slack)).chain(unfollowed)
-            {
-                if let Some((least, most)) = slack {
-                    let known = slacks.entry((line.0 as usize, words)).or_insert((least, most));
-                    *known = (known.0.max(least), known.1.min(most));
-                } else {
-                    let readable = memory.cache.standing(line).0.readable | words;
-                    memory.cache.note(line.0 as usize, Use::Load, words);
-                    memory.cache.restrict(line.0 as usize, Rights { readable, writable: Words::ALL });
-                }
+            if !follow_load(&mut hart, tlb, memory) {
+                memory.note_read(line, words);
             }
         }
         let (footprints, mut proposal) =
             ([0, 1].map(|way| memory.cache.footprint(way).unwrap_or_default()), Proposal::default());
         for (way, line) in LINES.into_iter().enumerate() {
             let now = to_words(memory.cache.frame(way));
-            proposal
-                .push(line, footprints[way], [&seen[way], &now], |words| slacks.get(&(way, words)).copied());
+            proposal.push(line, footprints[way], [&seen[way], &now], |words| {
+                memory.slacks.get(&(way, words)).copied()
+            });
         }
         assert!(proposal.is_well_formed());
         Chunk { hart, footprints, proposal }

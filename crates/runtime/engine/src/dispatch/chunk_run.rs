@@ -8,7 +8,7 @@ mod ahead;
 use std::time::Duration;
 
 use spanvm_coherence::TlbId;
-use spanvm_cpu::{Bus, Exit, Links, Lookup, Runahead, Tlb};
+use spanvm_cpu::{Bus, Exit, Followed, Links, Lookup, Runahead, Tlb};
 use spanvm_memory::{Frame, LineCache};
 use spanvm_policy::{Conflicts, History, LineStreams};
 use spanvm_profile::Count;
@@ -64,6 +64,7 @@ struct ChunkBus<'a> {
     /// Whether the last miss was of something that no chunk can have, or not this one.
     is_refused: bool,
     bought: Vec<PageNumber>,
+    followed_loads: u64,
 }
 
 /// Runs for at most a slice, and counts the instructions.
@@ -75,7 +76,7 @@ pub(super) fn run(&mut Chunks { guest, slot, ref mut state }: &mut Chunks, instr
     let (before, ahead_before) = (chunk.instructions(), runahead.instructions());
     let revoked = |page| guest.memory(|memory| memory.handle_revoked(page));
     let need = guest.node.cpus.run_chunk(slot, &vcpu.hart, context, revoked, |executor, id, tlb| {
-        let (is_ahead, missed_line, is_refused, bought) = Default::default();
+        let (is_ahead, missed_line, is_refused, bought, followed_loads) = Default::default();
         let bus = ChunkBus {
             guest,
             slot,
@@ -88,6 +89,7 @@ pub(super) fn run(&mut Chunks { guest, slot, ref mut state }: &mut Chunks, instr
             missed_line,
             is_refused,
             bought,
+            followed_loads,
         };
         let mut run = Run { chunk, runahead, links, conflicts, end_of_trail, executor, tlb, bus };
         let mut need = run.go_on();
@@ -98,6 +100,7 @@ pub(super) fn run(&mut Chunks { guest, slot, ref mut state }: &mut Chunks, instr
                 guest.node.policy.grains.buy(page);
             }
         }
+        guest.node.count(Count::FollowedLoads, run.bus.followed_loads);
         run.chunk.bought.append(&mut run.bus.bought);
         need
     });
@@ -207,10 +210,7 @@ impl Run<'_> {
         } else if self.conflicts.rights_to(line).is_none() {
             lines.allow(line, Access::Write.into());
         } else if lines.cache().standing(line).0.allow(Access::Write, words) {
-            self.bus.guest.node.count(Count::FollowedLoads, 1);
-            let loads = spanvm_cpu::follow_load(&mut self.chunk.hart, self.tlb, &mut self.bus);
-            loads.iter().for_each(|load| self.bus.lines.note_followed(load.line, load.words, load.slack));
-            if loads.is_empty() {
+            if !spanvm_cpu::follow_load(&mut self.chunk.hart, self.tlb, &mut self.bus) {
                 self.bus.lines.note_followed(line, words, None);
             }
         } else if self.chunk.claims.is_empty() && self.chunk.instructions() > 0 && !lines.holds_lock() {
@@ -310,6 +310,15 @@ impl Bus for ChunkBus<'_> {
             self.note_bought(line.page());
         }
         false
+    }
+
+    fn follows_loads(&self) -> bool {
+        !self.is_ahead
+    }
+
+    fn note_followed(&mut self, Followed { line, words, slack, .. }: Followed) {
+        self.followed_loads += 1;
+        self.lines.note_followed(line, words, slack);
     }
 
     fn is_tentative(&self) -> bool {
