@@ -124,7 +124,8 @@ impl Links {
         let Some(address) = tlb.address_in(hart, page) else { return Company::Unknown };
         let site = self.shapes.site_at(hart.pc).filter(|&site| self.shapes.of(site).is_known());
         let item = site.map(|site| Item { address, site, odds: 1.0 });
-        let moves_on = self.scan.as_mut().is_some_and(|scan| scan.handle_miss(address));
+        let moves_on =
+            self.scan.as_mut().zip(bus.lines()).is_some_and(|(scan, cache)| scan.handle_miss(address, cache));
         if !moves_on && item.is_none() {
             return Company::Unknown;
         }

@@ -19,9 +19,11 @@ const LARGEST_WINDOW: u64 = 1024;
 const WAYS_PER_ENTRY: u64 = 16;
 const BORDER_ITEMS: usize = 12;
 const BORDER_ENTRIES: u64 = 128;
-/// A scan ends if nothing has come to its border during so many misses, or so many sweeps of the cache.
-const MOST_IDLE_MISSES: u32 = 512;
-const MOST_IDLE_SWEEPS: u32 = 8;
+/// A scan ends if none of its lines has been used during so many misses, or so many sweeps of the cache.
+const MOST_IDLE_MISSES: u32 = 256;
+const MOST_IDLE_SWEEPS: u32 = 4;
+/// A window that outlasts more is halved, since its lines grow stale.
+const MOST_SWEEPS_PER_WINDOW: u32 = 2;
 const MOST_BLIND_MOVES: u32 = 6;
 const PAYING_ARRIVALS: u32 = 2;
 
@@ -40,13 +42,15 @@ pub(super) struct Scan {
     arrivals: u32,
     idle_misses: u32,
     idle_sweeps: u32,
+    sweeps_in_window: u32,
     /// How often in a row it has moved on without a border.
     blind_moves: u32,
 }
 
 impl Scan {
     pub fn new(Array { site, reached, stride, .. }: Array, target: Target) -> Self {
-        let (border, unused, arrivals, idle_misses, idle_sweeps, blind_moves) = Default::default();
+        let (border, unused, arrivals, idle_misses, idle_sweeps, sweeps_in_window, blind_moves) =
+            Default::default();
         let (next, window) = (reached.wrapping_add(stride), FIRST_WINDOW / 2);
         Self {
             site,
@@ -59,6 +63,7 @@ impl Scan {
             arrivals,
             idle_misses,
             idle_sweeps,
+            sweeps_in_window,
             blind_moves,
         }
     }
@@ -82,16 +87,20 @@ impl Scan {
             || self.blind_moves > MOST_BLIND_MOVES
     }
 
-    /// The real hart or a pass lacks an address. Says whether the scan should move on.
-    pub fn handle_miss(&mut self, address: u64) -> bool {
+    /// The real hart lacks an address. Says whether the scan should move on.
+    pub fn handle_miss(&mut self, address: u64, cache: &LineCache) -> bool {
         self.idle_misses += 1;
+        if self.idle_misses == MOST_IDLE_MISSES {
+            self.follow_hart(cache);
+        }
         self.border.is_empty() || self.border.contains(&(address / LINE))
     }
 
     /// Takes up the items of the next window, and asks for the array's own lines beyond it. Says whether any item is absent.
     pub fn move_on(&mut self, finder: &mut Finder) -> bool {
         let ways = finder.mmu.bus.lines().map_or(0, LineCache::ways) as u64;
-        let window = if self.idle_sweeps > 2 { self.window / 2 } else { 2 * self.window };
+        let window =
+            if self.sweeps_in_window > MOST_SWEEPS_PER_WINDOW { self.window / 2 } else { 2 * self.window };
         self.window = window.min(ways / WAYS_PER_ENTRY).clamp(FIRST_WINDOW, LARGEST_WINDOW);
         self.blind_moves = if self.border.is_empty() { self.blind_moves + 1 } else { 0 };
         self.arrivals += u32::from(!self.border.is_empty());
@@ -105,7 +114,7 @@ impl Scan {
         if has_items {
             self.unused.swap(0, 1);
             self.unused[0].clear();
-            (self.idle_misses, self.idle_sweeps) = (0, 0);
+            (self.idle_misses, self.idle_sweeps, self.sweeps_in_window) = (0, 0, 0);
         }
         let bytes = self.next.wrapping_sub(start) + (2 * self.window + BORDER_ENTRIES) * self.stride;
         for entry in (0..bytes).step_by(self.stride.max(LINE) as usize).map(|it| start.wrapping_add(it)) {
@@ -124,10 +133,21 @@ impl Scan {
 
     /// The cache is about to drop the lines that nothing has foreseen.
     pub fn handle_sweep(&mut self, cache: &LineCache) {
-        self.idle_sweeps += 1;
+        (self.idle_sweeps, self.sweeps_in_window) = (self.idle_sweeps + 1, self.sweeps_in_window + 1);
+        self.follow_hart(cache);
+        self.unused.iter().flatten().for_each(|&line| _ = cache.foresee(line));
+    }
+
+    /// Forgets the lines that the hart has used, or that are gone.
+    fn follow_hart(&mut self, cache: &LineCache) {
+        let mut has_used_any = false;
         for unused in &mut self.unused {
-            unused.retain(|&line| cache.is_used(line) == Some(false));
-            unused.iter().for_each(|&line| _ = cache.foresee(line));
+            unused.retain(|&line| {
+                cache.is_used(line).inspect(|&is_used| has_used_any |= is_used) == Some(false)
+            });
+        }
+        if has_used_any {
+            (self.idle_misses, self.idle_sweeps) = (0, 0);
         }
     }
 
