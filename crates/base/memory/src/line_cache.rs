@@ -218,7 +218,7 @@ impl LineCache {
 
     /// Says that this core is about to use some lines, so that its misses in the host's caches overlap.
     pub fn expect(&self, lines: impl Iterator<Item = LineNumber> + Clone) {
-        lines.clone().for_each(|line| prefetch(&raw const self.sets[self.set_of(line)] as usize));
+        lines.clone().for_each(|line| self.expect_search(line));
         lines.filter_map(|line| self.search(line)).for_each(|(way, _)| prefetch(self.frame(way).address()));
     }
 }
@@ -275,6 +275,19 @@ impl LineCache {
     /// How many ways it has.
     pub fn ways(&self) -> usize {
         self.sets.len() * WAYS
+    }
+
+    /// Says that this core is about to look for a line.
+    #[inline]
+    pub fn expect_search(&self, line: LineNumber) {
+        prefetch(&raw const self.sets[self.set_of(line)] as usize);
+    }
+
+    /// Says that this core is about to look at a way's tag and footprint.
+    #[inline]
+    pub fn expect_way(&self, way: usize) {
+        prefetch(self.tag(way).as_ptr().addr());
+        prefetch(self.footprints[way].as_ptr().addr());
     }
 
     /// The way that has a line.

@@ -6,13 +6,16 @@
 use rustc_hash::FxHashMap;
 use spanvm_chunks::{LineWords, Proposal, Proposals, Slack};
 use spanvm_cpu::assist::HELD_LOCK;
-use spanvm_memory::{LineBytes, LineCache, sparse_table};
+use spanvm_memory::{LineBytes, LineCache, prefetch, sparse_table};
 use spanvm_policy::Conflicts;
 use spanvm_units::{Access, Footprint, LineNumber, NodeId, PageNumber, Rights, Use, Words};
 
 /// A line that a second chunk has used stays through so many sweeps.
 const REUSED_LINES_SWEEPS: u8 = 6;
 
+/// Ways lie at random, so a loop over lines has the host fetch those that are so far ahead.
+const PREFETCHED_LINES: usize = 16;
+const LINES_PER_PROPOSAL: usize = 128;
 const PAGE_FILTER_WORDS: usize = 1024;
 
 pub(crate) struct Peeked {
@@ -50,6 +53,20 @@ impl Peeked {
 
     pub fn cache(&self) -> &LineCache {
         &self.cache
+    }
+
+    /// [Installs](Self::install) many.
+    pub fn install_all<'a>(
+        &mut self,
+        lines: impl Iterator<Item = (LineNumber, &'a LineBytes)> + Clone,
+        conflicts: &Conflicts,
+    ) {
+        let mut ahead = lines.clone().map(|(line, _)| line);
+        ahead.by_ref().take(PREFETCHED_LINES).for_each(|line| self.cache.expect_search(line));
+        for (line, bytes) in lines {
+            ahead.next().inspect(|&line| self.cache.expect_search(line));
+            self.install(line, bytes, conflicts);
+        }
     }
 
     /// Takes a line in, unless the open chunk has used it, or every way that could have it.
@@ -136,7 +153,9 @@ impl Peeked {
         let mut proposals = FxHashMap::<_, Proposal>::default();
         for (&Copy { ref seen, way, .. }, line, footprint) in self.used() {
             let slack_of = |words| self.slacks.get(&(way, words)).copied();
-            let proposal = proposals.entry(home_of(line.page())).or_default();
+            let proposal = proposals
+                .entry(home_of(line.page()))
+                .or_insert_with(|| Proposal::with_capacity(self.copies.len().min(LINES_PER_PROPOSAL)));
             let now = if is_changed(footprint) { &content(&self.cache, way) } else { seen };
             proposal.push(line, footprint, [seen, now], slack_of);
         }
@@ -199,7 +218,13 @@ impl Peeked {
     }
 
     fn used(&self) -> impl Iterator<Item = (&Copy, LineNumber, Footprint)> {
-        self.copies.iter().filter_map(|copy| {
+        self.copies.iter().enumerate().filter_map(|(position, copy)| {
+            self.copies.get(position + PREFETCHED_LINES).inspect(|later| self.cache.expect_way(later.way));
+            if let Some(&Copy { way, .. }) = self.copies.get(position + PREFETCHED_LINES / 2)
+                && self.cache.footprint(way).is_some_and(is_changed)
+            {
+                prefetch(self.cache.frame(way).address());
+            }
             let footprint = self.cache.footprint(copy.way)?;
             Some((copy, self.cache.line_in(copy.way).expect("a line with a footprint stays"), footprint))
         })

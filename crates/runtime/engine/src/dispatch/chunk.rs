@@ -82,7 +82,7 @@ impl Chunks<'_> {
 
     fn install(&mut self, peeked: &[Lines]) {
         let Chunker { lines, conflicts, .. } = self.chunker();
-        peeked.iter().flat_map(Lines::iter).for_each(|(line, bytes)| lines.install(line, bytes, conflicts));
+        lines.install_all(peeked.iter().flat_map(Lines::iter), conflicts);
     }
 
     fn peek(&mut self, lines: &[(LineNumber, Access)]) {
