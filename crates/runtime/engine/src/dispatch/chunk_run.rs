@@ -27,6 +27,8 @@ const LONGEST_CHUNK: Duration = Duration::from_millis(8);
 const MOST_OVERTIME: u32 = 200;
 /// An instruction that has missed so often is left to the vCPU's own hart, whose pins ensure progress.
 const MOST_MISSES: u32 = 8;
+/// A chunk that cannot keep the pages of its first instruction counts as so many more failures.
+const FAILURES_PER_FALSE_START: u32 = 4;
 
 /// What a chunk needs in order to go on.
 pub(super) enum Need {
@@ -44,7 +46,7 @@ struct Run<'a> {
     chunk: &'a mut Chunk,
     runahead: &'a mut Runahead,
     links: &'a mut Links,
-    conflicts: &'a Conflicts,
+    conflicts: &'a mut Conflicts,
     end_of_trail: &'a mut Option<LineNumber>,
     executor: Executor<'a>,
     tlb: &'a mut Tlb,
@@ -172,7 +174,7 @@ impl Run<'_> {
         self.chunk.misses_at = (retired, misses);
         let line = self.bus.missed_line.filter(|(line, _)| line.page() == page);
         match line {
-            _ if misses > MOST_MISSES => Some(Need::Commit(Sequel::Hart)),
+            _ if misses > MOST_MISSES => Some(self.leave_to_hart()),
             Some((line, words)) if self.bus.lines.cache().way_of(line).is_some() => {
                 self.handle_troubled(line, words, access)
             }
@@ -183,9 +185,17 @@ impl Run<'_> {
                 self.bus.note_bought(page);
                 self.handle_far_miss(line, access)
             }
-            _ if self.chunk.is_hurried => Some(Need::Commit(Sequel::Hart)),
+            _ if self.chunk.is_hurried => Some(self.leave_to_hart()),
             _ => Some(Need::Page(page, access)),
         }
+    }
+
+    /// A node with few frames evicts each page that a chunk has waited for. Its next chunks would fare no better.
+    fn leave_to_hart(&mut self) -> Need {
+        if self.chunk.instructions() == 0 && self.chunk.misses_at.1 > 1 {
+            (0..FAILURES_PER_FALSE_START).for_each(|_| self.conflicts.on_failure(0));
+        }
+        Need::Commit(Sequel::Hart)
     }
 
     fn handle_far_miss(&mut self, line: LineNumber, access: Access) -> Option<Need> {
