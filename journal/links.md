@@ -17,7 +17,7 @@ program again from each miss, which cost as much as the real run. Sweeps of a ch
 ## What each change gained
 
 *E. coli*, tight, from suspended guests, with far pages forced: **ten nodes of one core each,** 20 vCPUs, and no added round trip. These are single runs of two seconds on a shared machine,
-with temporary switches in one build. Differences under 15% are noise. **Nothing here was timed on three cores a node, or from start to end.**
+with temporary switches in one build. Differences under 15% are noise. **No switch was timed on three cores a node, or from start to end.**
 
 | Switched off | Where | MIPS without | With | Counts a second, without and with |
 |---|---|---|---|---|
@@ -38,6 +38,9 @@ Prefetching the ways took `Peeked::proposals` from 0.76% of the counter's cores 
 
 With one core a node, a vCPU runs for under a fifth of its time. So savings of CPU show less than they should, and round trips show more.
 Between two rounds of counting, the sweep, the write-out and the refreshing took about 12 s there.
+
+In a whole run on three cores a node, the stragglers waited 60 to 70% of their time for single lines. Our guess is that conflicts had made every plan fail, after which a round of
+trials cost 100,000 misses. For chunks it now costs about 3,000. **That change has not been timed.**
 
 ## What failed, and wrong guesses
 

@@ -130,7 +130,12 @@ impl Runahead {
         if self.options.tariff.has_one_trail && self.sites.is_found_by_passes(hart.pc) {
             self.policy.handle_unforeseen();
         }
-        let plan = self.policy.advise(hart.pc, hart.get(Register::SP), miss_instructions);
+        let plan = self.policy.advise(
+            hart.pc,
+            hart.get(Register::SP),
+            miss_instructions,
+            self.options.tariff.thrift,
+        );
         if plan.is_some_and(Plan::is_deep) && self.options.tariff.has_one_trail {
             let explorations = self.policy.judge(u64::MAX, |line| is_used(line) == Some(true));
             self.sites.learn(explorations, is_used);

@@ -15,6 +15,7 @@ use spanvm_units::{LINE_BYTES, LineNumber};
 
 use super::Want;
 use super::sites::{Exploration, Sites};
+use super::tariff::Thrift;
 
 /// What it costs to begin a pass.
 const START_INSTRUCTIONS: u64 = 6_000;
@@ -24,9 +25,6 @@ const DEPTHS: [u64; 4] = [3_000, 24_000, 128_000, 512_000];
 const REPEATED_INSTRUCTION_COST: u64 = 3;
 const PLANS: usize = 2 * DEPTHS.len();
 const COST_PER_TRIAL_COST: u64 = 24;
-/// Once all plans have been tried, trials grow rarer, and more so if none has paid.
-const THRIFT: u32 = 2;
-const THRIFT_IN_VAIN: u32 = 6;
 /// What is left of a plan's record when it is judged again.
 const FADING: f32 = 0.75;
 const MOST_ORIGINS: usize = 1024;
@@ -159,14 +157,14 @@ impl Policy {
     }
 
     /// Advises for that miss, which would cost so much if it were only waited for.
-    pub fn advise(&mut self, pc: u64, sp: u64, miss_instructions: u64) -> Option<Plan> {
+    pub fn advise(&mut self, pc: u64, sp: u64, miss_instructions: u64, thrift: Thrift) -> Option<Plan> {
         if self.origins.len() == MOST_ORIGINS {
             self.origins.clear();
         }
         let is_on_trail =
             self.misses_since_trail < MOST_MISSES_ON_TRAIL && self.unjudged.iter().any(Pass::is_deep);
         let origin = Origin { pc, sp, is_on_trail };
-        let plan = self.origins.entry(origin).or_default().choose(miss_instructions, is_on_trail);
+        let plan = self.origins.entry(origin).or_default().choose(miss_instructions, is_on_trail, thrift);
         (self.advised, self.miss_instructions) = (plan.map(|plan| (origin, plan)), miss_instructions);
         plan
     }
@@ -219,13 +217,14 @@ impl Policy {
 
 impl Lessons {
     /// On a trail, a deep pass would seem to pay by finding early what the next would find anyway.
-    fn choose(&mut self, miss_instructions: u64, is_on_trail: bool) -> Option<Plan> {
+    fn choose(&mut self, miss_instructions: u64, is_on_trail: bool, thrift: Thrift) -> Option<Plan> {
         let trial =
             Some(Plan(self.next_trial)).filter(|plan| !(is_on_trail && plan.is_deep())).unwrap_or(Plan(0));
         let price = (START_INSTRUCTIONS + 2 * trial.depth_instructions()) << self.thrift;
         if let Some(left) = self.savings.checked_sub(price) {
             if trial.0 == 0 && self.records[0].used_lines > 0.0 {
-                self.thrift = if self.best(miss_instructions).is_some() { THRIFT } else { THRIFT_IN_VAIN };
+                self.thrift =
+                    if self.best(miss_instructions).is_some() { thrift.usual } else { thrift.in_vain };
             }
             (self.savings, self.next_trial) = (left, (trial.0 + 1) % PLANS);
             return Some(trial);

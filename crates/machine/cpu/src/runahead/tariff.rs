@@ -23,6 +23,14 @@ pub struct Tariff {
     pub(super) detour_instructions: u64,
     /// Whether a deep pass's lines take the place of all earlier ones, whose passes must therefore be judged first.
     pub(super) has_one_trail: bool,
+    pub(super) thrift: Thrift,
+}
+
+/// Once all plans have been tried, the price of a trial is doubled so many times: usually, and if no plan has paid.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Thrift {
+    pub usual: u32,
+    pub in_vain: u32,
 }
 
 impl Tariff {
@@ -38,6 +46,7 @@ impl Tariff {
         has_links: false,
         detour_instructions: u64::MAX,
         has_one_trail: false,
+        thrift: Thrift { usual: 2, in_vain: 6 },
     };
 
     /// For lines that are only peeked at, on a core that has nothing else to do.
@@ -52,6 +61,8 @@ impl Tariff {
         has_links: true,
         detour_instructions: 96,
         has_one_trail: true,
+        // Conflicts make every plan fail for a while, and a vCPU that is slow to try again keeps all others waiting.
+        thrift: Thrift { usual: 0, in_vain: 1 },
     };
 }
 
