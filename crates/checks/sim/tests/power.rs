@@ -38,7 +38,7 @@ fn nothing_that_was_seen_is_lost_or_repeated_through_power_cuts() {
 
 #[test]
 fn logs_hold_through_failovers_joins_and_drains() {
-    let coverage = exchange(0..32, Faults::PowerAndAll, Frames::Logged);
+    let coverage = exchange(0..48, Faults::PowerAndAll, Frames::Logged);
     assert!(coverage.resumes > 30 && coverage.resumes_in_repair > 0 && coverage.unlogged_rebuilds > 0);
 }
 

@@ -307,6 +307,22 @@ fn disk_that_cannot_be_read_is_not_taken_for_a_torn_tail() {
 }
 
 #[test]
+fn survey_from_the_newest_segment_reads_little_and_finds_the_same() {
+    let cluster = Cluster::after(100);
+    let (folder, mut skimmed, mut read_bytes) = (&cluster.nodes[0].folder, Survey::default(), 0);
+    for (&segment, bytes) in folder.iter().rev() {
+        let mut rest = &bytes[..];
+        skimmed.add_segment(segment, &mut rest).unwrap();
+        read_bytes += bytes.len() - rest.len();
+    }
+    assert!(read_bytes < folder.values().map(Vec::len).sum::<usize>() / 3);
+    assert_eq!(
+        skimmed.origin(cluster.last_commit()),
+        Some(survey(folder).origin(cluster.last_commit()).unwrap())
+    );
+}
+
+#[test]
 fn segment_that_changes_after_its_survey_fails_the_replay() {
     let folders = Cluster::after(20).folders();
     let (_, origin) = recover(&folders, Point::default()).unwrap().origins.remove(0);

@@ -7,6 +7,7 @@
 //! disks/run-RUN/copy-BORN-NODE/seal.json      there only while the copy is complete
 //! disks/run-RUN/stamp.json                    how far the copies had got, once they are discarded
 //! disks/run-RUN/share                         the node's share of a snapshot; see `share`
+//! disks/run-RUN/redo-SEGMENT                  the node's redo log; see `redo`
 //! disks/run-RUN/spent.json                    the view of the last snapshot that the guest has left behind
 //! ```
 //!
@@ -186,7 +187,7 @@ pub(crate) fn load<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, Error>
 }
 
 /// A directory's entries whose names have a prefix, each with the rest of its name.
-fn entries(directory: &Path, prefix: &str) -> Result<Vec<(PathBuf, String)>, Error> {
+pub(crate) fn entries(directory: &Path, prefix: &str) -> Result<Vec<(PathBuf, String)>, Error> {
     let listing = fs::read_dir(directory).and_then(Iterator::collect::<io::Result<Vec<_>>>);
     let listing = if_present(listing).map_err(Error::on("list", directory))?.unwrap_or_default();
     let named =

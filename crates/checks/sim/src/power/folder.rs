@@ -79,7 +79,7 @@ impl Folder {
 
     pub fn survey(&self) -> Survey {
         let mut survey = Survey::default();
-        for (&segment, file) in &self.segments {
+        for (&segment, file) in self.segments.iter().rev() {
             survey.add_segment(segment, &file.bytes[..]).expect("a checksum tells what is torn");
         }
         survey

@@ -2,6 +2,9 @@
 //!
 //! A restore point counts only if each segment of its replay is there, as far as the commit that the next one goes on from. Segments
 //! that were not synced reach the disk in any order, so a commit's own record proves nothing.
+//!
+//! What lies before a durable mark was synced, so only its headers are read. The replay finds any damage there, and the folder
+//! then counts as missing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read};
@@ -17,6 +20,8 @@ use crate::Holding;
 pub struct Survey {
     follows: BTreeMap<SegmentId, Option<Link>>,
     commits: BTreeMap<Point, Entry>,
+    /// The segments of which only the header was read.
+    skimmed: BTreeSet<SegmentId>,
     /// The members that the folder has served, each with the first view in which it still shows that.
     pub(super) lives: BTreeMap<NodeId, ViewId>,
     /// The newest durable mark on record.
@@ -45,7 +50,7 @@ pub struct Origin {
 }
 
 impl Survey {
-    /// Reads a segment. They may come in any order.
+    /// Reads a segment. They may come in any order, but the newest first is the least work.
     pub fn add_segment(&mut self, segment: SegmentId, bytes: impl Read) -> io::Result<()> {
         let mut records = Decoder::new(bytes);
         let Some(Record::Header(header)) = records.read()? else { return Ok(()) };
@@ -55,6 +60,10 @@ impl Survey {
         let (node, mut view) = (header.node, header.view);
         self.follows.insert(segment, header.follows);
         self.lives.entry(node).and_modify(|first| *first = view.id.min(*first)).or_insert(view.id);
+        if self.commits.get(&self.mark).is_some_and(|durable| segment < durable.segment) {
+            self.skimmed.insert(segment);
+            return Ok(());
+        }
         while let Some(record) = records.read()? {
             match record {
                 Record::View(next) => view = next,
@@ -75,7 +84,10 @@ impl Survey {
         let (base, mut links) = (commit.base?, vec![Link { segment: *segment, point }]);
         while let Some(later) = links.last().filter(|link| link.segment != base) {
             let link = self.follows[&later.segment]?;
-            self.commits.get(&link.point).filter(|entry| entry.segment == link.segment)?;
+            let has_commit = self.commits.get(&link.point).is_some_and(|entry| entry.segment == link.segment);
+            if !has_commit && !self.skimmed.contains(&link.segment) {
+                return None;
+            }
             links.push(link);
         }
         links.reverse();
