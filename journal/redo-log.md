@@ -3,7 +3,7 @@
 **Problem.** An assembly runs for a week and lives only in RAM, so a power cut of the whole rack loses it. A snapshot now and then would not do: going back to one
 takes back output and confirmed disk writes, and a threaded job prints other bytes the second time.
 
-**State.** The log, its replay and the durable mark run in the production engine under the simulator. No real node keeps a log yet, since `Host::redo_log` gives none.
+**State.** The log, its replay and the durable mark run in the production engine under the simulator. `disk/src/redo.rs` has its files. No real node keeps a log yet, since `Host::redo_log` gives none.
 [What is left](#what-the-next-steps-need) is at the end. `protection/src/redo/mod.rs` has the words that are used here.
 
 ## Choices
@@ -47,9 +47,24 @@ The simulator's columns have one row in a shard, so `protection/tests/redo.rs` t
 | `mark-without-rows` | A restore point whose rows are only in Q. |
 | `swept-uncommitted`, `rows-after-deltas`, `half-summed-row`, `replayed-void-batch` | A replayed page that differs from RAM. |
 
+## Speed
+
+`cargo run --release -p spanvm-disk --example redo FOLDER`, three times, on four cores of a busy AMD EPYC with a virtual disk. One home of 512 MiB logs twelve epochs, and syncs after each.
+The plain write syncs once. Reads begin with the files out of this host's cache, but the virtual disk has a cache of its own, so the plain figures vary widely.
+
+| MB/s of log, on one thread | Appended | Plain write | Surveyed and replayed | Plain read |
+|---|---|---|---|---|
+| Whole pages, 555 MB | 1,147, 1,160, 1,392 | 2,335, 1,516, 1,512 | 530, 750, 486 | 633, 617, 909 |
+| Random words, 245 MB | 1,141, 1,144, 895 | 1,677, 1,517, 1,799 | 138, 295, 183 | 2,865, 3,407, 3,347 |
+
+So appending has 49 to 92% of the plain speed. **The replay is far from half of a fast disk's,** since one thread does it all, and a random word waits for RAM. Shards are independent, so a batch
+could be divided among threads, while another reads the next. The cost to a whole job has not been measured.
+
+A survey first read every segment, which alone would have held a resume to half of the disk's speed. It now reads only the headers of what lies before a recorded mark.
+
 ## What the next steps need
 
-1. **The node.** It makes a `RedoLog`, and one thread loops over `poll_io`. Nothing wakes that thread yet. The queue is bounded by `Tuning::backlog_bytes` and one epoch, but is not counted against the node's memory.
+1. **The node.** It makes a `RedoLog`, and one thread gives what `poll_io` yields to a `RedoAppender`. Nothing wakes that thread yet. The queue is bounded by `Tuning::backlog_bytes` and one epoch, but is not counted against the node's memory.
 2. **Disks.** Writes must complete only once synced. `Recovery::held` has the replicas with which its view began, so the client must correct them from the seals.
 3. **Input.** A new view confirms no input until its first mark, so `Mark::input` goes back to zero meanwhile. The node must not pass that on to a client.
 4. **Staleness.** A log that is damaged after its last recorded mark looks like a torn tail, and so can take one mark back unnoticed. So can folders that are all put back. `Recovery::choose` takes a mark from elsewhere for that,
@@ -59,4 +74,5 @@ The simulator's columns have one row in a shard, so `protection/tests/redo.rs` t
 7. **Deltas for Q are logged too,** since they share messages with those for P. That is a third of all deltas with two parities. Homes could batch them apart.
 8. **Received deltas are copied once more** than they need be, and every commit logs all checkpoints, of which the devices' can have megabytes.
 9. **With one parity, output waits for the repair,** which now includes sweeping the new columns.
-10. **Suspension** with a log is already a sync and a stop in the simulator. Without one it still writes shares.
+10. **A replay that fails** must be tried again as a recovery without that folder. Its segments stay in the host's cache, and ending a run must remove them.
+11. **Suspension** with a log is already a sync and a stop in the simulator. Without one it still writes shares.
