@@ -33,6 +33,19 @@ most of those, so the times are high. The host is an AMD EPYC VM.
 
 After zeroing 4 GiB the nodes held 0.8 GiB, as after a boot. With 4 GiB of patterns they held 6.0 GiB before the third step, and 1.0 after the fourth. Reading 2 GiB of zeros took 0.4 s a GiB, and no page was fetched for it.
 
+## The bar
+
+`spanvm-bench size --figure zero`, in seconds a GiB, with drafts on. These are single runs, and the bar is 0.6 at 24 GiB, which was not run. **Zeros meet it, and patterns miss it.**
+
+| | Zeros | A pattern | Zeros, 1 ms | A pattern, 1 ms |
+|---|---|---|---|---|
+| 8 GiB, three cores a node, on a quiet machine | 0.40 | 0.66 | 0.45 | 0.70 |
+| 4 GiB, one core a node | 0.36 | 0.80 | 0.53 | 0.92 |
+
+Spread, with chunks and one core a node, 2 GiB took 0.93 for zeros and 1.23 for a pattern. An eighth of the pages were not drafted there, and I do not know why.
+
+The filling node's profile is flat. Translated code has 15%, comparing drafts 5% and copying 4%. Each page leaves translated code twice, once to skip its clear and once for its draft. Skipping a whole huge page's clear at once would save up to 0.1.
+
 ## Wrong guesses
 
 - **That homes could make a run's pages as it came.** They have cores to spare, but this host takes 3 s to supply a GiB of new memory, and commits waited for that. A read-only frame that is copied in `Column::touch` left every reader as it was.

@@ -11,6 +11,7 @@
 | `status` ended when the first circle had answered. | It then asks each other member once, 16 at a time. | |
 
 The first three were measured only together. With them, `spanvm-bench scale --part pause --nodes 256` ended twice of twice **on 16 cores** of an AMD EPYC, with no false eviction. It started in 11.1 and 7.8 s, and paused for 9.5 and 8.5.
+With all five, on a quiet machine of 32 cores, one run started in 2.7 s and paused for 4.59. The litmus and interrupt checks were not repeated at that size, and no larger cluster was tried.
 
 `plan` for 1,536 GiB takes 0.36, 1.1, 3.4, 6.5 and 36 s for 64, 256, 512, 1,024 and 4,096 nodes. Before, 384 nodes took 11 s.
 
