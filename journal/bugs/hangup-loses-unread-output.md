@@ -18,4 +18,8 @@ Holding back the acknowledgment would need a count of our own bytes in the pipe,
 
 **Test.** `tests/defects/results/hangup-loses-unread-output` asks for the 125. `hangup-leaves-a-gap` beside it asks for exact output, as P30 does, and is an expected failure.
 
-**Left.** What a reader had read and not written dies with it. The pipe's bytes are lost with no record if the client is killed too, or if the reader dies over 2 s later.
+**A client that is killed, or a reader that dies later.** Neither left a record, so `attach` gave 0. The next client cannot tell those from a reader that took everything, and to give 125 after every kill would fail the common case, which is exact.
+Only a holder of the pipe can see the difference. So a client starts a small process beside each pipe that it writes to (`outlet/sentinel.rs`), in a process group of its own. Once the client has gone, that waits until the pipe is
+empty or its reader dead, and records any loss. `tests/defects/results/reader-dies-after-its-client` has both endings.
+
+**Left.** What a reader had read and not written dies with it. There is no record if SIGKILL ends the sentinel too, as when a whole control group is killed, or if the state folder has been moved by then.

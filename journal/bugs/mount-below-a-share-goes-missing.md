@@ -11,6 +11,8 @@ The note is one more record in the file of names, so no format changes. The ledg
 
 **Cost.** One `statx` for each new folder. After an `umount` on purpose, a job that comes back to that folder needs `--pass-read-errors`. The note is for good, so the same holds for replacing a copy that took the mount's place.
 
-**What is left.** A mount point that is removed with its mount looks like any folder that the user has removed, and another file system in its place like one that was replaced. Earlier releases noted no mounts, so one that is already missing at the first `resume` after an upgrade is not noticed.
+**A mount point that goes with its mount,** as under an automounter, looked like any folder that the user had removed. Now a lookup or a listing that would lack a noted mount, or a folder above one, stops the client too.
 
-**Tests.** `tests/defects/job/mount-below-a-share-goes-missing` and `mount-below-a-share-comes-back`. `mount-point-goes-with-its-mount` is an expected failure.
+**What is left.** Another file system in its place looks like a folder that was replaced. Earlier releases noted no mounts, so one that is already missing at the first `resume` after an upgrade is not noticed.
+
+**Tests.** `tests/defects/job/mount-below-a-share-goes-missing`, `mount-below-a-share-comes-back` and `mount-point-goes-with-its-mount`.

@@ -297,6 +297,9 @@ pub enum Command {
         /// The shell
         shell: clap_complete::Shell,
     },
+    /// Be the process that a client starts beside a pipe on its stdout or stderr
+    #[command(hide = true)]
+    WatchPipe { record: PathBuf, first_offset: u64 },
     /// Write a manual page for each command, as `make install` does
     #[command(hide = true)]
     Manuals {

@@ -136,6 +136,7 @@ fn execute(Arguments { command, mut reserved, .. }: Arguments) -> Result<u8> {
             clap_complete::generate(shell, &mut Arguments::command(), "spanvm", &mut script);
             io::stdout().write_all(&script)?;
         }
+        Command::WatchPipe { record, first_offset } => client::outlet::watch_pipe(&record, first_offset)?,
         Command::Manuals { folder } => manuals::write(&folder)?,
     }
     Ok(0)

@@ -145,6 +145,8 @@ pub(crate) fn stop_as_client(state: &StateFolder, request: StopRequest) -> Resul
 impl Client {
     /// Takes the folder's lock.
     pub fn new(state: &StateFolder, mut signals: Signals, tenure: Tenure) -> Result<Self, Error> {
+        // A client lives for weeks, and each failover gives it new threads.
+        spanvm_memory::return_large_blocks();
         let lock = state.lock()?;
         let (notifier, inbox) = Notifier::with_inbox();
         let listener = notifier.clone();

@@ -208,6 +208,9 @@ impl FileSystem for Request<'_> {
         };
         // It may be the folder that has just gone.
         find_folder()?;
+        if reason.raw_os_error() == Some(libc::ENOENT) {
+            self.files.check_no_mount_is_lost(&path)?;
+        }
         let noted = self.files.ledger.lock().note_absence(Name::of(&path));
         Err(noted
             .and_then(|()| self.conclude(thread))

@@ -110,6 +110,15 @@ impl SharedFiles {
         Ok(node)
     }
 
+    /// Fails if the guest has found a file system at or below a path that is missing now. An automounter removes its mount points, and
+    /// that must not pass for a folder that the user has removed.
+    pub fn check_no_mount_is_lost(&self, missing: &Path) -> io::Result<()> {
+        match self.nodes.mounts_within(missing).first() {
+            Some(mount) if !self.witness.passes_errors() => Err(self.fault(mount, error(libc::ENOENT))),
+            _ => Ok(()),
+        }
+    }
+
     /// Whether a folder has every name that the guest last found below it, and the bytes and links that it has had.
     fn has_all_that_was_given(&self, folder: &Path) -> bool {
         self.nodes.below(folder).into_iter().all(|path| {

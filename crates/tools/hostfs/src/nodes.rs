@@ -6,7 +6,7 @@
 //! The way back, from a number to its path, is only a cache. It is kept in a file that is never synced, and if a number is
 //! not there, every share is searched once.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, Read, Write};
@@ -29,6 +29,8 @@ pub(crate) struct Nodes {
     paths: Mutex<HashMap<u64, PathBuf>>,
     /// The nodes that earlier servers gave, by path.
     inherited: BTreeMap<PathBuf, Vec<u64>>,
+    /// The paths at which the guest has found a file system mounted.
+    mounts: Mutex<BTreeSet<PathBuf>>,
     /// For each node: a zero, its number and a checksum in hexadecimal, and its path.
     log: File,
     search: Once,
@@ -43,7 +45,9 @@ impl Nodes {
             bytes.split(|&byte| byte == 0).filter_map(decode).chain([(TOP, PathBuf::new())]).collect();
         let mut inherited = BTreeMap::<_, Vec<_>>::new();
         paths.iter().for_each(|(&node, path)| inherited.entry(path.clone()).or_default().push(node));
-        Ok(Self { paths: Mutex::new(paths), inherited, log, search: Once::new() })
+        let mounts = paths.iter().filter(|&(&node, path)| node == mount_mark(path));
+        let mounts = Mutex::new(mounts.map(|(_, path)| path.clone()).collect());
+        Ok(Self { paths: Mutex::new(paths), inherited, mounts, log, search: Once::new() })
     }
 
     /// Numbers a file that the guest is about to hear of. Of two paths with one hash, the second is refused.
@@ -68,12 +72,20 @@ impl Nodes {
 
     /// This is kept here, since a crash of the machine costs both its mounts and the ledger.
     pub fn note_mount(&self, path: &Path) -> io::Result<()> {
+        self.mounts.lock().insert(path.to_owned());
         self.add(path, mount_mark(path)).map(drop)
     }
 
     /// Whether the guest has ever found a file system mounted there.
     pub fn was_mount(&self, path: &Path) -> bool {
-        self.paths.lock().contains_key(&mount_mark(path))
+        self.mounts.lock().contains(path)
+    }
+
+    /// The paths at or below a folder where it has.
+    pub fn mounts_within(&self, folder: &Path) -> Vec<PathBuf> {
+        let mounts = self.mounts.lock();
+        let later = mounts.range::<Path, _>((Bound::Included(folder), Bound::Unbounded));
+        later.take_while(|path| path.starts_with(folder)).cloned().collect()
     }
 
     /// The known paths below a folder.

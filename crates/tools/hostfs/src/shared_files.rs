@@ -184,6 +184,11 @@ impl SharedFiles {
         }
         let with_offset = |name: OsString| ((xxh3_64(name.as_bytes()) >> 1).max(3), name);
         let names = self.tree.names(folder)?;
+        for mount in self.nodes.mounts_within(folder) {
+            let step =
+                mount.iter().nth(folder.iter().count()).filter(|step| !names.iter().any(|it| it == step));
+            step.map_or(Ok(()), |step| self.check_no_mount_is_lost(&folder.join(step)))?;
+        }
         self.ledger.lock().keep_only(folder, &names)?;
         let names = names.into_iter().map(with_offset);
         let mut listing = Vec::from_iter([(1, ".".into()), (2, "..".into())].into_iter().chain(names));

@@ -31,6 +31,7 @@ static BACKLOG: Mutex<VecDeque<Vec<u8>>> = Mutex::new(VecDeque::new());
 static BACKLOG_EMPTIED: Condvar = Condvar::new();
 
 pub(super) fn register_pipe(pipe: Arc<Mutex<Pipe>>) {
+    pipe.lock().wants_sentinel = true;
     PIPES.lock().push(pipe);
 }
 
@@ -93,7 +94,7 @@ pub(crate) fn leave_pipes(patience: Duration) {
     let deadline = Instant::now() + patience;
     let pipes = PIPES.lock().clone();
     // A write that waits ends when its reader does.
-    for pipe in pipes.iter().filter_map(|pipe| pipe.try_lock_until(deadline)) {
+    for mut pipe in pipes.iter().filter_map(|pipe| pipe.try_lock_until(deadline)) {
         let noted = pipe.note_unread(deadline).and(Pipe::leave(pipe));
         noted.unwrap_or_else(|error| {
             say(Error::host("record the output that its reader has not taken")(error))

@@ -21,6 +21,7 @@ use rustix::fs::{MemfdFlags, memfd_create, sendfile};
 use rustix::io::Errno;
 use spanvm_job::if_present;
 
+use super::sentinel::Sentinel;
 use super::{Kind, beside, inode_of, this_boot, unread};
 use crate::steps::Steps;
 use crate::watch::progress;
@@ -39,6 +40,9 @@ pub(super) struct Pipe {
     is_in_doubt: bool,
     can_be_refused: bool,
     pub steps: Option<Steps>,
+    /// Whether one is to be started before the first write.
+    pub wants_sentinel: bool,
+    sentinel: Option<Sentinel>,
 }
 
 /// The file in the state folder.
@@ -68,6 +72,8 @@ impl Pipe {
             first_offset: offset,
             takes_sendfile: true,
             steps: None,
+            wants_sentinel: false,
+            sentinel: None,
         })
     }
 
@@ -79,6 +85,14 @@ impl Pipe {
         if self.can_be_refused && offset > self.offset() || self.is_in_doubt && !bytes.is_empty() {
             self.settle_doubt(offset.max(self.offset()))?;
         }
+        if !bytes.is_empty()
+            && std::mem::take(&mut self.wants_sentinel)
+            && self.can_be_refused
+            && self.target.metadata()?.file_type().is_fifo()
+        {
+            // A host that is out of processes must not stop the job's output.
+            self.sentinel = Sentinel::start(&self.target, &self.record, self.first_offset).ok();
+        }
         match self.is_terminal {
             true => progress::make_way(bytes, || self.pass_all(offset, bytes)),
             false => self.pass_all(offset, bytes),
@@ -86,14 +100,19 @@ impl Pipe {
     }
 
     /// Records the loss of what a dead reader has left, as far as that can be this client's part of the stream.
-    pub fn note_unread(&self, deadline: Instant) -> io::Result<()> {
+    pub fn note_unread(&mut self, deadline: Instant) -> io::Result<()> {
         let written = self.offset() - self.first_offset;
         if !self.can_be_refused || written == 0 {
             return Ok(());
         }
-        match unread::count(&self.target, deadline)? {
-            0 => Ok(()),
-            bytes => unread::note(&self.record, bytes.min(written), self.offset()),
+        match unread::count(&self.target, Some(deadline))? {
+            Some(0) => Ok(()),
+            // The sentinel goes on watching once this process has ended.
+            None => {
+                std::mem::forget(self.sentinel.take());
+                Ok(())
+            }
+            Some(bytes) => unread::note(&self.record, bytes.min(written), self.offset()),
         }
     }
 
@@ -108,6 +127,7 @@ impl Pipe {
     pub fn leave(mut pipe: MutexGuard<Self>) -> io::Result<()> {
         let closed = pipe.close().and_then(|()| MmapMut::map_anon(size_of::<Record>()));
         let left = closed.map(|anonymous| pipe.mapping = anonymous);
+        pipe.sentinel = None;
         std::mem::forget(pipe);
         left
     }

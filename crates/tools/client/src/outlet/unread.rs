@@ -1,7 +1,8 @@
 //! The bytes that are still in a pipe when its reader dies with the client.
 //!
 //! The guest has forgotten them, and they go with the pipe, where others' bytes may lie among them. So the client records the loss as
-//! it leaves. Later clients tell of it and pass on the rest, but none exits with 0. A reader that outlives the client is left to read them.
+//! it leaves. Later clients tell of it and pass on the rest, but none exits with 0. If the client is killed, or the reader outlives it, the
+//! [sentinel](super::sentinel) does so in its place.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -19,18 +20,18 @@ use crate::say;
 
 const INTERVAL: Duration = Duration::from_millis(10);
 
-/// Waits until `deadline` for the reader of `target` to take everything, or to die. Returns how many bytes it has left by dying.
-pub(super) fn count(target: &File, deadline: Instant) -> io::Result<u64> {
+/// Waits for the reader of `target` to take everything, or to die. Returns how many bytes it has left by dying, or `None` at the `deadline`.
+pub(super) fn count(target: &File, deadline: Option<Instant>) -> io::Result<Option<u64>> {
     while target.metadata()?.file_type().is_fifo() && ioctl_fionread(target)? > 0 {
         let mut events = [PollFd::new(target, PollFlags::empty())];
         if retry_on_intr(|| poll(&mut events, Some(&Timespec::default())))? > 0 {
-            return Ok(ioctl_fionread(target)?);
-        } else if Instant::now() > deadline {
-            break;
+            return Ok(Some(ioctl_fionread(target)?));
+        } else if deadline.is_some_and(|deadline| Instant::now() > deadline) {
+            return Ok(None);
         }
         sleep(INTERVAL);
     }
-    Ok(0)
+    Ok(Some(0))
 }
 
 /// Records that up to so many `bytes` before the offset `end` are lost. The file counts even if a full disk leaves it empty.
