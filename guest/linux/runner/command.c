@@ -215,6 +215,8 @@ void start_command(const struct request *request) {
         if (request->merges_output)
             standard[STDERR_FILENO] = standard[STDOUT_FILENO];
         note_command();
+        if (!enter_start_folder())
+            _exit(OWN_ERROR);
         become_command(arguments, standard);
     }
     for (int fd = 0; fd < 3; fd++)

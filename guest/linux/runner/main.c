@@ -38,6 +38,10 @@ static struct request receive_request(void) {
             grow_root(record.header.number);
         } else if (record.header.kind == MOUNT) {
             mount_share(record.header.number, record.name);
+        } else if (record.header.kind == WORKDIR) {
+            mount_workdir(record.header.number, record.name, record.data, record.header.mode);
+        } else if (record.header.kind == MOUNT_DISK) {
+            mount_data_disk(record.name);
         } else {
             receive_entry(record);
         }
@@ -82,6 +86,7 @@ static void hand_over(bool wants_results, int status) {
     enter_stage(ENDED);
     if (wants_results)
         send_results();
+    send_workdir();
     if (has_unsent_results)
         send_record((struct header){.kind = UNSENT}, "", "");
 }
@@ -113,7 +118,7 @@ static void run_job(void) {
     start_command(&request);
     signal(SIGUSR2, handle_power_button);
     pthread_t obeying = start_thread(obey_host, NULL);
-    int status = finish_command(&request, request.wants_results || has_data_disks);
+    int status = finish_command(&request, request.wants_results || has_data_disks || has_workdir());
 
     settle_commands_marks();
     adopt_commands_mounts();

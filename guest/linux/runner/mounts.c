@@ -42,7 +42,7 @@ static void read_further_ahead(dev_t device) {
 
 // A mount is read-only so that programs learn at once, and so that sync() never waits for a client. The client
 // refuses writes whatever the guest does.
-void mount_share(uint64_t number, const char *path) {
+void bind_share(uint64_t number, const char *path) {
     char entry[64];
     struct stat shared;
     snprintf(entry, sizeof entry, SHARES "/%ju", (uintmax_t)number);
@@ -50,10 +50,21 @@ void mount_share(uint64_t number, const char *path) {
     if (mount("spanvm", SHARES, "virtiofs", MS_RDONLY | MS_NOSUID | MS_NODEV, NULL) != 0 || stat(entry, &shared) != 0)
         fail("reach the share for", path);
     read_further_ahead(shared.st_dev);
-    begin_input(path);
     int made = S_ISDIR(shared.st_mode) ? mkdir(path, 0755) : mknod(path, S_IFREG | 0444, 0);
     if ((made != 0 && errno != EEXIST) || chmod(path, MOUNT_POINT_MODE) != 0 || mount(entry, path, NULL, MS_BIND, NULL) != 0)
         fail("mount a share at", path);
     umount(SHARES);
     rmdir(SHARES);
+}
+
+void mount_share(uint64_t number, const char *path) {
+    begin_input(path);
+    bind_share(number, path);
+}
+
+// With `discard`, a deleted file frees its room on the nodes. The inode tables that Linux would clear would take room there.
+void mount_data_disk(const char *path) {
+    make_parents(path);
+    if ((mkdir(path, 0755) != 0 && errno != EEXIST) || mount("/dev/vdb", path, "ext4", 0, "discard,noinit_itable") != 0)
+        fail(errno == EINVAL ? "find ext2, ext3 or ext4 on --disk, which is not blank, to mount at" : "mount --disk at", path);
 }

@@ -32,6 +32,9 @@ enum kind {
     CLOCK,
     LEFT_OUT,
     TALLY,
+    WORKDIR,
+    REMOVE,
+    MOUNT_DISK,
 };
 
 // What a share's mount point has beneath its mount, so that a kept disk tells it from a file or folder of the job's.

@@ -85,10 +85,11 @@ static bool is_made_as_it_is_read(FILE *file) {
 }
 
 // Process 1 sends files once their writers have ended. A visit reads each again, since the job may have rewritten a part meanwhile.
-static void send_file(const char *path, const char *name, const struct stat *status) {
+// Returns its digest, or zero if it was not sent.
+uint64_t send_file(const char *path, const char *name, const struct stat *status) {
     FILE *file = fopen(path, "re");
     if (!file && errno == ENOENT)
-        return;  // A job that still runs has removed it.
+        return 0;  // A job that still runs has removed it.
     if (!file)
         fail("read", path);
     setbuf(file, NULL);
@@ -99,15 +100,20 @@ static void send_file(const char *path, const char *name, const struct stat *sta
         if (getpid() == 1 || is_made_as_it_is_read(file) || read_file(file, path, &bytes, NULL) == digest) {
             fclose(file);
             send_close(name, status, digest);
-            if (getpid() == 1)
-                tally_sent_file(name, status, digest);
-            return;
+            return digest;
         }
     }
     fclose(file);
     send_record((struct header){.kind = REGULAR_FILE}, name, "");  // This empties the host's draft.
     if (restless_count++ == 0 && !(restless = strdup(path)))
         fail("hold", path);
+    return 0;
+}
+
+static void send_result(const char *path, const char *name, const struct stat *status) {
+    uint64_t digest = send_file(path, name, status);
+    if (getpid() == 1)
+        tally_sent_file(name, status, digest);
 }
 
 // Takes the record's data.
@@ -205,7 +211,7 @@ static void send_entry(const struct folder *parent, const char *path, const char
         send_children(&(struct folder){parent, path, name, parent->depth + 1, is_copy});
         send_close(name, &file, 0);
     } else if (S_ISREG(file.st_mode)) {
-        send_file(path, name, &file);
+        send_result(path, name, &file);
     } else if (S_ISLNK(file.st_mode)) {
         send_link(parent, path, name, file.st_mtim);
     }
@@ -241,7 +247,7 @@ void send_tree(const char *path) {
     if (S_ISDIR(top.st_mode)) {
         send_children(&(struct folder){.path = end, .name = ""});
     } else if (S_ISREG(top.st_mode)) {
-        send_file(end, basename(path), &top);
+        send_result(end, basename(path), &top);
     } else {
         errno = ENOTSUP;
         fail("fetch the pipe, socket or device", path);

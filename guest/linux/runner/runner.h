@@ -19,6 +19,8 @@
 #define NOTES "/.spanvm"
 // The paths of the inputs and shares that lie outside /job, each ended by a zero.
 #define INPUT_LIST NOTES "/inputs"
+// A link to the --workdir, if there is one.
+#define START_FOLDER NOTES "/start"
 // Where open-container and emulate-x86-64 unpack.
 #define CONTAINERS "/run/containers"
 #define EMULATOR "/usr/lib/spanvm/x86-64"
@@ -93,6 +95,7 @@ void receive_entry(struct record record);
 void note_landings(struct record *record);
 void send_tree(const char *path);
 void make_results_folder(void);
+uint64_t send_file(const char *path, const char *name, const struct stat *status);
 uint64_t digest_file(const char *path);
 void send_results(void);
 bool has_results(void);
@@ -123,7 +126,15 @@ bool wait_for_leftovers(unsigned grace_s, bool keeps_files, char names[static NA
 
 // mounts.c
 void grow_root(uint64_t bytes);
+void bind_share(uint64_t number, const char *path);
 void mount_share(uint64_t number, const char *path);
+void mount_data_disk(const char *path);
+
+// workdir.c
+void mount_workdir(uint64_t number, const char *path, const char *alias, mode_t mask);
+bool has_workdir(void);
+bool enter_start_folder(void);
+void send_workdir(void);
 
 // covered.c
 void begin_marking_covered(void);

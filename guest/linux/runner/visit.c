@@ -176,7 +176,7 @@ static int run_command(char **arguments, struct header start) {
         open_terminal(window(start), standard);
     else
         open_pipes(standard);
-    if (chdir("/job") != 0 || (command = fork()) < 0)
+    if (!enter_start_folder() || (command = fork()) < 0)
         fail("start", arguments[0]);
     if (command == 0) {
         if (start.number & MERGES_OUTPUT)

@@ -1,8 +1,9 @@
 //! The command line. The comments here are its help.
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::path::PathBuf;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use clap::builder::{OsStringValueParser, TypedValueParser};
@@ -410,8 +411,8 @@ pub struct Run {
     /// More for the kernel's command line
     #[arg(long, value_name = "TEXT")]
     append: Option<String>,
-    /// A disk that keeps what the guest writes
-    #[arg(long, value_name = "FILE")]
+    /// A disk that keeps what the guest writes. With PATH it is mounted there, and formatted first if it is blank
+    #[arg(long, value_name = "FILE[:PATH]")]
     disk: Option<PathBuf>,
     /// Lead a port on this machine's loopback to one of the guest's
     #[arg(long, value_name = "HOST_PORT:GUEST_PORT")]
@@ -425,6 +426,9 @@ pub struct Run {
     /// A folder or file to show to the guest where it lies, read-only [default place: /job/NAME]
     #[arg(long = "share", value_name = "DIR[:GUEST_PATH]")]
     shares: Vec<PathBuf>,
+    /// Start COMMAND in this folder, at its own path. Whatever it makes, changes or removes there comes back
+    #[arg(long, value_name = "DIR", requires = "command")]
+    workdir: Option<PathBuf>,
     /// The least room on the guest's disk for all that it writes, results included [default: what the image has free]
     #[arg(long, value_name = "SIZE")]
     #[arg(value_parser = disk_size)]
@@ -503,6 +507,7 @@ impl From<Run> for RunOptions {
         let Run {
             memory, image, kernel, initrd, append, disk, scratch, command, inputs, shares, out, ..
         } = run;
+        let (disk, disk_path) = disk.map(split_disk).unzip();
         let environment = run.environment.variables();
         let vcpus = run.cpus.unwrap_or(nodes.count());
         Self {
@@ -518,17 +523,29 @@ impl From<Run> for RunOptions {
                 container: run.container,
                 shares,
                 out,
+                disk_path: disk_path.flatten(),
                 environment,
                 grace_s: run.grace,
                 kills_leftovers: run.kill_leftovers,
                 ..Default::default()
             },
             grace_s: run.grace,
+            workdir: run.workdir,
             detach: run.detach,
             forwards: run.forward,
             state: run.state.state,
             summary: run.summary,
         }
+    }
+}
+
+/// Reads `FILE[:PATH]`. A word that names a file is all FILE, whatever colons it has.
+fn split_disk(word: PathBuf) -> (PathBuf, Option<PathBuf>) {
+    let bytes = word.as_os_str().as_bytes();
+    let path = |bytes| PathBuf::from(OsStr::from_bytes(bytes));
+    match bytes.iter().rposition(|&byte| byte == b':').filter(|_| word.symlink_metadata().is_err()) {
+        Some(colon) => (path(&bytes[..colon]), Some(Path::new("/job").join(path(&bytes[colon + 1..])))),
+        None => (word, None),
     }
 }
 

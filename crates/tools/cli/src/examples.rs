@@ -11,6 +11,7 @@ pub const RUN: &str = "\
 Examples:
   spanvm run --nodes 4 --cpus 8 --memory 2G
   spanvm run --nodes 4 --in reads.fa --out result -- minia -in reads.fa -out out/genome
+  spanvm run --workdir . -- minia -in reads.fa -out genome
   spanvm run --share /data/reads --scratch 500G --in params.v2:params --out result -- COMMAND…
   spanvm run --container megahit.sif --share reads.fq.gz --out result -- megahit --12 reads.fq.gz -o out/genome
   spanvm run --config lab/cluster.toml --state run1 --cpus 384 --memory 1.5T -- nproc

@@ -305,7 +305,10 @@ impl Client {
         streams.tell_remarks();
         streams.give_back_stdin().unwrap_or_else(say);
         let shortfall = streams.shortfall().inspect(|shortfall| say(shortfall));
-        let outlets = Outlets { has_out: streams.has_out(), has_other: run.disk.is_some() };
+        let outlets = Outlets {
+            has_out: streams.has_out(),
+            has_other: run.disk.is_some() || Job::has_workdir(&self.state.streams().join("job")),
+        };
         let verdict = remains::judge(&self.state, outlets);
         let summary = summary::give(&self.state, run);
         let has_gap = crate::streams::tell_of_unread(|name| crate::streams::outlet_record(&self.state, name));

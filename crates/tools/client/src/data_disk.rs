@@ -5,17 +5,18 @@
 //! not do: a copy or another machine changes them, and a write need not.
 
 use std::fs::{self, File};
-use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::process::Command;
 use std::sync::{Arc, Weak};
+use std::{env, io};
 
 use parking_lot::Mutex;
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use spanvm_disk::{Export, Extents, Recovered, Unchecked};
-use spanvm_job::{if_present, resolve};
+use spanvm_job::{if_present, printable, resolve};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::evidence::Leniency;
@@ -48,6 +49,23 @@ impl Digest {
         }
         Ok(Self(hash.digest()))
     }
+}
+
+/// Makes an ext4 in a file that has only zeros. Its tables and its journal stay holes, so that even terabytes take little room.
+pub(crate) fn format_if_blank(path: &Path) -> Result<(), Error> {
+    for extent in Extents::open(path)? {
+        if extent?.data.iter().any(|&byte| byte != 0) {
+            return Ok(());
+        }
+    }
+    let search = [env::var_os("PATH").unwrap_or_default(), "/usr/sbin:/sbin".into()].join(":".as_ref());
+    let mut command = Command::new("mkfs.ext4");
+    command.env("PATH", search).args(["-q", "-F", "-m0", "-Elazy_itable_init=1,lazy_journal_init=1", "--"]);
+    let outcome = command.arg(path).output().and_then(|output| match output.status.success() {
+        true => Ok(()),
+        false => Err(io::Error::other(printable(output.stderr.trim_ascii()))),
+    });
+    outcome.map_err(Error::file("have mkfs.ext4, of e2fsprogs, format", path))
 }
 
 /// Keeps other clients from a `--disk` until the last copy of the claim is dropped. `None` if there is no such file.

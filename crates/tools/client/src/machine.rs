@@ -99,7 +99,8 @@ pub(crate) fn measure_image(image: Option<&Path>) -> Result<Option<RootDisk>, Er
 impl Machine {
     pub fn check(options: &MachineOptions, request: &Request) -> Result<Self, Error> {
         let has_job = !request.command.is_empty();
-        let needs_image = has_job || !request.inputs.is_empty() || options.scratch.is_some();
+        let needs_image =
+            has_job || !request.inputs.is_empty() || options.scratch.is_some() || request.disk_path.is_some();
         let image = options.image.clone().or_else(|| options.kernel.is_none().then(default_image));
         let (kernel_path, advice) = match (&options.kernel, &image) {
             (None, Some(image)) => (image.join("Image"), IMAGE_ADVICE),
@@ -120,7 +121,7 @@ impl Machine {
             return Err(Error::InitrdWithoutRunner);
         }
         let mut machine = Self {
-            board: Config { has_host_files: !request.shares.is_empty(), ..board(options)? },
+            board: Config { has_host_files: request.has_shares(), ..board(options)? },
             disk_files: Vec::new(),
             replica_bytes: 0,
             grown_root_bytes: None,

@@ -6,7 +6,7 @@
 use std::path::Path;
 
 use spanvm_disk::{Export, Recovered, Target};
-use spanvm_job::{Ext4, Job, Outlets, RESULTS_PATH, Results, Verdict, salvage};
+use spanvm_job::{CHANGES_PATH, Ext4, Job, Outlets, RESULTS_PATH, Results, Verdict, salvage};
 
 use crate::backup::check_is_no_copy;
 use crate::data_disk::claim_disk;
@@ -40,7 +40,13 @@ pub(crate) fn judge(state: &StateFolder, outlets: Outlets) -> Verdict {
 pub(crate) fn advice(state: &StateFolder) -> String {
     let job = state.streams().join("job");
     let tally = Job::tally(&job).ok().flatten().filter(|_| !Job::has_left_results(&job));
-    let spot = tally.as_ref().and_then(|it| it.likeliest_spot()).unwrap_or(RESULTS_PATH);
+    let own = if Job::has_workdir(&job) && Job::out_folder(&job).is_none() && !Job::has_synced_root_disk(&job)
+    {
+        CHANGES_PATH
+    } else {
+        RESULTS_PATH
+    };
+    let spot = tally.as_ref().and_then(|it| it.likeliest_spot()).unwrap_or(own);
     let (path, spot) = (state.path().display(), shlex::try_quote(spot).unwrap_or_default());
     format!(
         "the guest's disk is kept: `spanvm cp --state {path} {spot} DIR` fetches its files, \

@@ -12,13 +12,13 @@ use spanvm_capacity::{Limits, Needs, allow_many_files};
 use spanvm_control::{GuestState, folder};
 use spanvm_disk::{Export, RunId};
 use spanvm_forward::Forward;
-use spanvm_job::{Job, Request, Setup, Unreadable, printable, resolve};
+use spanvm_job::{Job, Request, Setup, Unreadable, Workdir, printable, resolve};
 use spanvm_membership::Shape;
 use spanvm_units::MIN_COPIES;
 
 use crate::attend::Client;
 use crate::backup::catch_up;
-use crate::data_disk::{Digest, claim_disk};
+use crate::data_disk::{self, Digest, claim_disk};
 use crate::follower::Follower;
 use crate::generation::{self, Generation};
 use crate::launch::Launch;
@@ -52,6 +52,8 @@ pub struct RunOptions {
     pub interpret: bool,
     /// What it is given, and what it runs. With no command, stdin and stdout are its console.
     pub request: Request,
+    /// The folder that the job starts in, and whose changes come back.
+    pub workdir: Option<PathBuf>,
     /// Whether to leave the job to a client in the background, once it has started.
     pub detach: bool,
     /// How long the guest has to heed a signal.
@@ -78,6 +80,7 @@ pub enum NodeOptions {
 /// Runs a guest to its end, and returns the exit status.
 pub fn run(options: &RunOptions) -> Result<u8, Error> {
     allow_many_files();
+    let options = &options.with_workdir_surveyed()?;
     // Even the checks make files, which must not be left behind.
     let signals = heed_signals()?;
     let machine = Machine::check(&options.machine, &options.request)?;
@@ -107,6 +110,9 @@ pub fn run(options: &RunOptions) -> Result<u8, Error> {
     }
     if options.detach {
         detach::check_room_for_logs(&state)?;
+    }
+    if let Some(disk) = options.machine.disk.as_ref().filter(|_| options.request.disk_path.is_some()) {
+        data_disk::format_if_blank(disk)?;
     }
     let run = options.record(id, &state, &machine)?;
     state.save_run(&run)?;
@@ -195,10 +201,21 @@ fn set_up(
 
 fn create_job(state: &StateFolder, request: &Request) -> Result<Job, Error> {
     request.out.iter().try_for_each(|out| state.check_apart_from(out))?;
+    request.workdir.iter().try_for_each(|workdir| state.check_apart_from(workdir.path()))?;
     Ok(Job::create(&state.streams().join("job"), request)?)
 }
 
 impl RunOptions {
+    fn with_workdir_surveyed(&self) -> Result<Self, Error> {
+        let mut options = self.clone();
+        if let Some(folder) = &self.workdir {
+            let places = [self.request.input_places()?, self.request.share_places()?].concat();
+            let secrets = [Protected::new(&[]).secrets, Vec::from_iter(self.state.clone())].concat();
+            options.request.workdir = Some(Workdir::survey(folder, &places, &secrets)?.into());
+        }
+        Ok(options)
+    }
+
     /// Checks that the summary can be written, and would not take the place of the disk, an input or the job's output.
     fn check_summary(&self, summary: &Path) -> Result<(), Error> {
         drop(Export::begin(&resolve(summary).map_err(Error::file("use", summary))?, 0)?);

@@ -129,7 +129,9 @@ impl Tree {
         let (own_target, place) = (self.own_target(path)?, &self.places[self.split(path)?.0]);
         let link = self.host_path(path);
         let end = if_present(fs::canonicalize(&link))?;
-        if end.is_none() && place.has_own_end(&link)? {
+        if end.is_none() && place.has_own_end(&link)?
+            || end.is_some() && Place::has_the_same_way(&link, &self.places)?
+        {
             return Ok((own_target, false));
         }
         let is_input = end.as_ref().is_some_and(|end| self.unplaced.iter().any(|it| end.starts_with(it)));
@@ -137,7 +139,9 @@ impl Tree {
             Some(Some(target)) => Ok((target, false)),
             Some(None) if is_input => Ok((own_target, false)),
             // Beside the share, the guest has other files than the host.
-            Some(None) if climbs_out(path, &own_target) => Ok((Path::new(NOWHERE).join(own_target), true)),
+            Some(None) if climbs_out(path, &own_target) && place.source != place.guest_path => {
+                Ok((Path::new(NOWHERE).join(own_target), true))
+            }
             _ => Ok((own_target, true)),
         }
     }

@@ -44,6 +44,10 @@ pub enum JobError {
     OutMoved(PathBuf),
     #[error("not every file has reached {} under its own name", .0.display())]
     Undelivered(PathBuf),
+    #[error("cannot write {} in --workdir", printable(path.as_os_str().as_encoded_bytes()))]
+    Workdir { path: PathBuf, source: io::Error },
+    #[error("{flag} cannot be at {}, since the guest needs its own files there", path.display())]
+    SystemPlace { flag: &'static str, path: PathBuf },
     #[error("cannot look at {}, which no result may replace", path.display())]
     Protect { path: PathBuf, source: io::Error },
     #[error("cannot read {path} on the guest's root disk: {reason}")]
@@ -75,6 +79,10 @@ impl JobError {
 
     pub(crate) fn output(path: &Path) -> impl Fn(io::Error) -> Self {
         move |source| Self::Output { path: path.to_owned(), source }
+    }
+
+    pub(crate) fn workdir(path: &Path) -> impl Fn(io::Error) -> Self {
+        move |source| Self::Workdir { path: path.to_owned(), source }
     }
 
     pub(crate) fn state(path: &Path) -> impl Fn(io::Error) -> Self {

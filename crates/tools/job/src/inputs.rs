@@ -65,7 +65,6 @@ impl Inputs {
         secrets: &[PathBuf],
     ) -> Result<Self, JobError> {
         let places = [inputs, shares].concat();
-        Place::check_apart(&places)?;
         let secrets = secrets.iter().flat_map(|path| identity(path).transpose()).collect::<Result<_, _>>()?;
         let mut walk =
             Walk { places: &places, secrets, open_folders: Vec::new(), containers, found: Self::default() };
@@ -176,7 +175,7 @@ impl Walk<'_> {
 }
 
 /// Whether a link on the way belongs neither to this user or root, nor to the owner of what it leads to.
-fn has_a_strangers_link(way: &Trace) -> io::Result<bool> {
+pub(crate) fn has_a_strangers_link(way: &Trace) -> io::Result<bool> {
     let owner = |path: &PathBuf| fs::symlink_metadata(path).map(|it| it.uid());
     let trusted = [0, geteuid().as_raw(), owner(&way.end)?];
     way.links.iter().try_fold(false, |has, link| Ok(has || !trusted.contains(&owner(link)?)))

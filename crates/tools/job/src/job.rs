@@ -24,9 +24,10 @@ use crate::delivered::{DELIVERED_FILE, Delivered};
 use crate::progress::{Progress, ProgressFile, SIGNAL_BITS, Stop};
 use crate::record::{self, Kind, Record};
 use crate::request::{SavedRequest, Script};
+use crate::results::MOST_REMARKS;
 use crate::stdin::{self, Spool};
 use crate::{
-    Destination, JobError, OWN_ERROR, Phase, Remark, Request, Results, Stream, if_present, printable,
+    Destination, JobError, OWN_ERROR, Phase, Remark, Request, Results, Stream, Workdir, if_present, printable,
 };
 
 pub(crate) const REQUEST_FILE: &str = "request";
@@ -36,6 +37,10 @@ const STDIN_FILE: &str = "stdin";
 pub(crate) const UNDELIVERED_FILE: &str = "undelivered";
 /// The guest's count of what has stayed on its root disk, if anything has.
 pub(crate) const TALLY_FILE: &str = "tally";
+/// The [`Workdir`], if the job has one.
+pub(crate) const WORKDIR_FILE: &str = "workdir";
+/// Exists once the job's changes to that are all made and synced.
+const MERGED_FILE: &str = "merged";
 /// Half of the least that the guest can hold back, so that it goes on sending during a sync.
 const UNSYNCED_BYTES: u64 = 512 << 10;
 
@@ -48,6 +53,8 @@ pub struct Job {
     /// Set at the first result. It takes the place of `results` if that folder had been moved.
     reopened: OnceLock<Option<Results>>,
     delivered: Mutex<Delivered>,
+    /// The `--workdir` and the folder that takes its changes, from the first of those.
+    draft: OnceLock<(Workdir, Results)>,
     /// What there is to say about the inputs, until that is taken.
     remarks: Mutex<Vec<Remark>>,
     spool: Spool,
@@ -66,7 +73,7 @@ pub enum Shortfall {
     NotAskedFor,
     #[error("the command made files, but none in /job/out that holds anything, so --out lacks its work")]
     Elsewhere,
-    #[error("not every result has reached --out under its own name")]
+    #[error("not every result has reached the host under its own name")]
     Undelivered,
 }
 
@@ -89,11 +96,13 @@ impl Job {
     /// folder are checked now, so call this before the guest boots.
     pub fn create(folder: &Path, request: &Request) -> Result<Self, JobError> {
         let progress = Progress { stdin_closed: request.unreadable.is_some(), ..Progress::default() };
+        let workdir =
+            request.workdir.as_ref().map(|workdir| workdir.encode(&request.reserved)).transpose()?;
         let (request, remarks) = SavedRequest::new(request)?;
         fs::create_dir_all(folder).map_err(JobError::state(folder))?;
         let file = ProgressFile::lock(&folder.join(PROGRESS_FILE))?;
         file.save(&progress)?;
-        for name in [DELIVERED_FILE, UNDELIVERED_FILE, TALLY_FILE] {
+        for name in [DELIVERED_FILE, UNDELIVERED_FILE, TALLY_FILE, WORKDIR_FILE, MERGED_FILE] {
             if_present(fs::remove_file(folder.join(name))).map_err(JobError::state(folder))?;
         }
         // A spool's length says how much input there has been, so an earlier job's must go.
@@ -102,6 +111,7 @@ impl Job {
         let write = |mut file: fs::File| file.write_all(&bytes).and_then(|()| file.sync_all());
         fs::File::create(folder.join(REQUEST_FILE)).and_then(write).map_err(JobError::state(folder))?;
         let job = Self::open(folder, request, file, progress)?;
+        workdir.iter().try_for_each(|bytes| job.write_note(WORKDIR_FILE, bytes))?;
         *job.remarks.lock() = remarks;
         job.results.iter().try_for_each(|results| results.mark_incomplete(false))?;
         for name in [STDIN_FILE, PROGRESS_FILE, ".", ".."] {
@@ -175,6 +185,7 @@ impl Job {
             results: request.out.as_ref().map(Results::open).transpose()?,
             out: request.out,
             reopened: OnceLock::new(),
+            draft: OnceLock::new(),
             delivered: Mutex::new(Delivered::of_job(folder)),
             remarks: Mutex::default(),
             spool: Spool::open(&folder.join(STDIN_FILE))?,
@@ -443,6 +454,10 @@ impl Job {
             (Phase::Booting, Kind::Ready, _) if record.mode == record::VERSION => announced = Phase::Loading,
             (Phase::Booting, Kind::Ready, _) => return Err(JobError::Version(record.mode)),
             (Phase::Loading, Kind::Start, _) => announced = Phase::Running,
+            (Phase::Running, Kind::Workdir, _) => self.handle_change(record, following_bytes)?,
+            (Phase::Running, Kind::File | Kind::Data | Kind::Close, _) if record.name.starts_with(b"/") => {
+                self.handle_change(&Record { name: &record.name[1..], ..*record }, following_bytes)?
+            }
             (
                 Phase::Running,
                 Kind::Folder | Kind::File | Kind::Link | Kind::Data | Kind::Close | Kind::LeftOut,
@@ -489,14 +504,46 @@ impl Job {
         })
     }
 
+    /// Takes a record about the changes to `--workdir`.
+    fn handle_change(&self, record: &Record, following_bytes: usize) -> Result<(), JobError> {
+        let merged = self.folder.join(MERGED_FILE);
+        if self.draft.get().is_none() {
+            let workdir = Workdir::load(&self.folder.join(WORKDIR_FILE))?;
+            if merged.try_exists().map_err(JobError::state(&merged))? {
+                return workdir.remove_draft();
+            }
+            let draft = workdir.open_draft()?;
+            self.draft.get_or_init(|| (workdir, draft));
+        }
+        let (workdir, draft) = self.draft.get().expect("it has just been set");
+        draft.lock();
+        self.sync_if_due(draft, record, following_bytes)?;
+        if record.kind != Kind::Workdir {
+            return draft.apply(record);
+        }
+        let mut remarks = workdir.merge()?;
+        if !remarks.is_empty() {
+            self.write_note(UNDELIVERED_FILE, &[])?;
+        }
+        if remarks.len() > MOST_REMARKS {
+            remarks.splice(MOST_REMARKS.., [Remark::AndMore]);
+        }
+        self.remarks.lock().extend(remarks);
+        self.write_note(MERGED_FILE, &[])?;
+        draft.unlock();
+        workdir.remove_draft()
+    }
+
     /// A closed file takes no more data, so a replay must begin at its making or at its closing, not in between.
+    /// Nor may one begin before a merge, which gives the files second names.
     fn sync_if_due(&self, results: &Results, next: &Record, following_bytes: usize) -> Result<(), JobError> {
         let (offset, is_due) = {
             let mut state = self.state.lock();
             let offset = state.progress.settled[Stream::Job.index()];
             // What has come at once shares one sync.
             let is_due = offset - state.synced >= UNSYNCED_BYTES && (following_bytes as u64) < UNSYNCED_BYTES
-                || next.kind == Kind::Close && state.replays_within_file;
+                || next.kind == Kind::Close && state.replays_within_file
+                || next.kind == Kind::Workdir;
             state.replays_within_file = next.kind == Kind::Data && (is_due || state.replays_within_file);
             (offset, is_due)
         };

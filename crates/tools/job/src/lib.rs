@@ -36,6 +36,7 @@ mod spool_sums;
 mod stdin;
 mod stream;
 mod tally;
+mod workdir;
 
 pub use error::JobError;
 pub use ext4::{Ext4, Inode, InodeKind, RootDiskRoom};
@@ -52,6 +53,7 @@ pub use setup::Setup;
 pub use siphon::{SiphonError, Unreadable, read_input, read_input_at, siphon, wait_for_turn_at_terminal};
 pub use stream::Stream;
 pub use tally::{Outlets, Tally, Verdict};
+pub use workdir::{CHANGES_PATH, Workdir};
 
 /// The exit status for spanvm's own errors.
 pub const OWN_ERROR: u8 = 125;

@@ -13,6 +13,35 @@ use crate::{JobError, if_present};
 pub(crate) const JOB_PATH: &str = "/job";
 const CONTAINER_PATH: &str = "/container";
 
+/// What the guest cannot do without.
+const SYSTEM: [&str; 11] = [
+    "/.spanvm",
+    "/bin",
+    "/etc",
+    "/lib",
+    "/lib64",
+    "/proc",
+    "/run/containers",
+    "/sbin",
+    "/sys",
+    "/usr/bin",
+    "/usr/lib",
+];
+
+/// Whether a mount at a path would hide what the guest needs, or lie among that.
+pub(crate) fn covers_the_system(path: &Path) -> bool {
+    let hides = |own: &&str| Path::new(own).starts_with(path);
+    SYSTEM.iter().any(|own| hides(own) || path.starts_with(own))
+        || [JOB_PATH, "/dev", "/usr/sbin"].iter().any(hides)
+}
+
+/// Whether a link to a path means the guest's file, and not the host's.
+pub(crate) fn is_guests_own(path: &Path) -> bool {
+    covers_the_system(path)
+        || [JOB_PATH, CONTAINER_PATH, "/usr"].iter().any(|own| path.starts_with(own))
+        || ["/tmp", "/var", "/var/tmp", "/root", "/dev/shm"].iter().any(|own| path == Path::new(own))
+}
+
 /// One `--in` or `--share`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Place {
@@ -81,8 +110,13 @@ impl Place {
         shown.flat_map(|steps| [PathBuf::from_iter(steps).as_os_str().as_bytes(), &[0]].concat()).collect()
     }
 
+    /// Whether the guest has it at the host's own path.
+    pub(crate) fn is_at_own_path(&self) -> bool {
+        self.source == self.guest_path
+    }
+
     /// Refuses places of which one would hide another, or be made twice.
-    pub(crate) fn check_apart(places: &[Self]) -> Result<(), JobError> {
+    pub(crate) fn check_apart<'a>(places: impl IntoIterator<Item = &'a Self>) -> Result<(), JobError> {
         let mut sorted = Vec::from_iter(places);
         sorted.sort_by_key(|place| &place.guest_path);
         let clash = sorted.windows(2).find(|pair| pair[1].guest_path.starts_with(&pair[0].guest_path));
@@ -102,6 +136,16 @@ impl Place {
         within
             .filter(|_| end.starts_with(&self.source))
             .or_else(|| [self].into_iter().chain(places).find_map(in_guest))
+    }
+
+    /// Whether the link at the host's path `link` needs no other target, since the guest has every step of its way at the same path.
+    pub fn has_the_same_way(link: &Path, places: &[Self]) -> io::Result<bool> {
+        let Trace { end, links, turns, .. } = Trace::of(link)?;
+        let is_shown =
+            |step: &PathBuf| places.iter().any(|it| it.is_at_own_path() && step.starts_with(&it.source));
+        let is_above =
+            |step: &PathBuf| places.iter().any(|it| it.is_at_own_path() && it.source.starts_with(step));
+        Ok(links.iter().chain([&end]).all(is_shown) && turns.iter().all(|it| is_shown(it) || is_above(it)))
     }
 
     /// Whether the link at the host's path `link` would lead to a file of this place if this place were the root, as in a container.

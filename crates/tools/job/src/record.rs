@@ -92,6 +92,13 @@ pub enum Kind {
     LeftOut,
     /// Out: the command has succeeded, and some of its files stay on the root disk. `data` is a [`Tally`](crate::Tally).
     Tally,
+    /// In: show the share `number` at `name`, and let the job write there. The command starts there, with the umask `mode`.
+    /// `data` may be another path for it. Out: all changes to it have been sent, as files whose names begin with a slash.
+    Workdir,
+    /// Only in the list of those changes: `name` is gone.
+    Remove,
+    /// In: mount the data disk at `name`.
+    MountDisk,
 }
 
 /// A hash of a file that is cheap for the guest. It finds accidents, and is never zero, which stands for none.
@@ -132,7 +139,7 @@ impl JobStage {
 
 impl Kind {
     /// Every kind.
-    pub const ALL: [Self; 23] = [
+    pub const ALL: [Self; 26] = [
         Self::Ready,
         Self::Argument,
         Self::Folder,
@@ -156,6 +163,9 @@ impl Kind {
         Self::Clock,
         Self::LeftOut,
         Self::Tally,
+        Self::Workdir,
+        Self::Remove,
+        Self::MountDisk,
     ];
 }
 

@@ -8,6 +8,7 @@ use std::iter::repeat;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -15,9 +16,9 @@ use serde::{Deserialize, Serialize};
 use crate::file_time::FileTime;
 use crate::file_version::FileVersion;
 use crate::inputs::{Entry, Inputs};
-use crate::place::JOB_PATH;
+use crate::place::{JOB_PATH, covers_the_system};
 use crate::record::{KILLS_LEFTOVERS, Kind, MERGES_OUTPUT, Record, WANTS_RESULTS};
-use crate::{Destination, JobError, Place, RESULTS_PATH, Remark, Staged, Unreadable, resolve};
+use crate::{Destination, JobError, Place, RESULTS_PATH, Remark, Staged, Unreadable, Workdir, resolve};
 
 /// Linux's `MAX_ARG_STRLEN`, which counts the final zero.
 const MAX_ARGUMENT_BYTES: usize = 128 << 10;
@@ -45,6 +46,10 @@ pub struct Request {
     pub container: Option<PathBuf>,
     /// Files and trees to mount there, written in the same way.
     pub shares: Vec<PathBuf>,
+    /// The folder that the command starts in, and whose changes come back.
+    pub workdir: Option<Arc<Workdir>>,
+    /// Where the guest mounts its data disk, if it does.
+    pub disk_path: Option<PathBuf>,
     /// The size of the root disk, if that is more than the image's file system has.
     pub root_disk_bytes: Option<u64>,
     /// The folder that takes what is left in `/job/out`.
@@ -71,9 +76,34 @@ impl Request {
         Ok([&["/usr/bin/in-container".into(), container.guest_path.into()], &self.command[..]].concat())
     }
 
-    /// What is mounted, and where.
+    /// What is mounted, and where. Any `--workdir` is last.
     pub fn share_places(&self) -> Result<Vec<Place>, JobError> {
-        Place::parse_all("--share", &self.shares)
+        let for_workdir = self.workdir.iter().flat_map(|workdir| workdir.places());
+        Ok(Place::parse_all("--share", &self.shares)?.into_iter().chain(for_workdir).collect())
+    }
+
+    /// Whether the guest needs the client's files.
+    pub fn has_shares(&self) -> bool {
+        !self.shares.is_empty() || self.workdir.is_some()
+    }
+
+    /// A `--workdir` may lie in a share that is at its own path. The disk may lie in the `--workdir`, but hides no place.
+    fn check_places(&self, inputs: &[Place], shares: &[Place]) -> Result<(), JobError> {
+        let (workdir, others) = shares.split_last().filter(|_| self.workdir.is_some()).unzip();
+        let others = others.unwrap_or(shares);
+        let holds_workdir = |it: &&Place| {
+            it.is_at_own_path() && workdir.is_some_and(|own| own.source.starts_with(&it.source))
+        };
+        Place::check_apart(inputs.iter().chain(others))?;
+        Place::check_apart(
+            inputs.iter().chain(others.iter().filter(|it| !holds_workdir(it))).chain(workdir),
+        )?;
+        let Some(path) = &self.disk_path else { return Ok(()) };
+        if covers_the_system(path) || path.iter().any(|step| step == "..") {
+            return Err(JobError::SystemPlace { flag: "--disk", path: path.clone() });
+        }
+        let hidden = inputs.iter().chain(shares).find(|place| place.guest_path.starts_with(path));
+        hidden.map_or(Ok(()), |place| Err(JobError::InputName(place.source.clone())))
     }
 
     /// Every input and share, by the path that the user gave.
@@ -98,7 +128,9 @@ impl Request {
             let root = Path::new(JOB_PATH).join(folder);
             containers.extend(inputs.iter().find(|it| it.guest_path == root).cloned());
         }
-        Inputs::list(&inputs, &containers, &self.share_places()?, &self.secrets)
+        let shares = self.share_places()?;
+        self.check_places(&inputs, &shares)?;
+        Inputs::list(&inputs, &containers, &shares, &self.secrets)
     }
 }
 
@@ -153,7 +185,13 @@ impl Script {
         }
         for (number, share) in (0..).zip(&shares) {
             let name = share.guest_path.as_os_str().as_bytes();
-            script.add_record(Record { number, name, ..Record::new(Kind::Mount) });
+            script.add_record(match &request.workdir {
+                Some(workdir) if number + 1 == shares.len() as u64 => workdir.record(number),
+                _ => Record { number, name, ..Record::new(Kind::Mount) },
+            });
+        }
+        if let Some(path) = &request.disk_path {
+            script.add_record(Record { name: path.as_os_str().as_bytes(), ..Record::new(Kind::MountDisk) });
         }
         let out =
             request.out.as_deref().map(|out| resolve(out).map_err(JobError::output(out))).transpose()?;

@@ -43,13 +43,13 @@ use crate::{JobError, close_written, if_present, links, open_resolved, printable
 /// Where a job's command leaves its results.
 pub const RESULTS_PATH: &str = "/job/out";
 /// What is added to the name of a result that cannot have its own.
-const DIVERTED: &str = ".from-guest";
+pub(crate) const DIVERTED: &str = ".from-guest";
 /// How the name of every draft and scratch file of spanvm's begins.
 pub(crate) const OWN_PREFIX: &str = ".spanvm-";
 const DRAFT_GONE: &str = "what was written to it is gone, and `spanvm cp` fetches it again";
 
 /// A guest can make any number of links that are left out.
-const MOST_REMARKS: usize = 1000;
+pub(crate) const MOST_REMARKS: usize = 1000;
 /// A wait for the folder that is over sooner than this needs no explaining.
 const MOMENT: Duration = Duration::from_secs(3);
 
@@ -91,6 +91,8 @@ pub struct Results {
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Remark {
     Diverted { name: String },
+    Conflict { name: String, saved_as: String },
+    NotRemoved { name: String },
     LinkLeftOut { name: String, target: String },
     LinkLeadsNowhere { name: String, target: String },
     LinkDangles { link: PathBuf, target: PathBuf },
@@ -106,6 +108,11 @@ impl Destination {
         let reserved = reserved.iter().map(|path| absolute(path)).collect::<Result<_, _>>()?;
         let resolved = resolve(folder).map_err(JobError::output(folder))?;
         Ok(Self { origin: origin.into(), given: absolute(folder)?, folder: resolved.into(), reserved })
+    }
+
+    /// For a folder of spanvm's own, whose path is resolved already.
+    pub(crate) fn at(origin: &Path, folder: &Path) -> Self {
+        Self { origin: origin.into(), given: folder.into(), folder: folder.into(), reserved: Vec::new() }
     }
 }
 
@@ -403,6 +410,18 @@ impl Remark {
                     "the result {name} is saved as {name}{DIVERTED}, since that path is an input or spanvm's own"
                 )
             }
+            Self::Conflict { name, saved_as } => {
+                write!(
+                    f,
+                    "the job's {name} is saved as {saved_as}, since the host has changed that path meanwhile, or spanvm uses it"
+                )
+            }
+            Self::NotRemoved { name } => {
+                write!(
+                    f,
+                    "the job removed {name}, which stays, since the host has changed it meanwhile, or spanvm uses it"
+                )
+            }
             Self::LinkLeftOut { name, target } => {
                 write!(f, "the link {name} is left out, since it leads outside the results, to {target}")
             }
@@ -445,7 +464,7 @@ fn split(name: &[u8]) -> Result<(Vec<&OsStr>, &OsStr), JobError> {
 }
 
 /// Some file systems do not tell capitals apart.
-fn is_own_name(name: &OsStr) -> bool {
+pub(crate) fn is_own_name(name: &OsStr) -> bool {
     let name = name.as_bytes().to_ascii_lowercase();
     name.starts_with(OWN_PREFIX.as_bytes()) && !name.ends_with(DIVERTED.as_bytes())
 }
@@ -621,7 +640,7 @@ fn usable(mode: u32, least: u32) -> Mode {
 }
 
 /// Only its owner can set a file's mode or time, and some file servers let nobody. The result is whole without them.
-fn unless_refused(change: Result<(), Errno>) -> Result<(), Errno> {
+pub(crate) fn unless_refused(change: Result<(), Errno>) -> Result<(), Errno> {
     match change {
         Err(Errno::PERM | Errno::OPNOTSUPP | Errno::NOSYS) => Ok(()),
         change => change,

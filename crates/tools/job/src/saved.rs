@@ -5,7 +5,7 @@ use std::{fs, io};
 
 use serde::de::DeserializeOwned;
 
-use crate::job::{PROGRESS_FILE, REQUEST_FILE, TALLY_FILE, UNDELIVERED_FILE};
+use crate::job::{PROGRESS_FILE, REQUEST_FILE, TALLY_FILE, UNDELIVERED_FILE, WORKDIR_FILE};
 use crate::progress::Progress;
 use crate::request::SavedRequest;
 use crate::{Job, JobError, Tally, if_present};
@@ -19,6 +19,11 @@ impl Job {
     /// Whether some of `/job/out` is known not to have reached the host.
     pub fn has_left_results(folder: &Path) -> bool {
         Self::has_synced_root_disk(folder) || folder.join(UNDELIVERED_FILE).exists()
+    }
+
+    /// Whether it has a `--workdir`.
+    pub fn has_workdir(folder: &Path) -> bool {
+        folder.join(WORKDIR_FILE).exists()
     }
 
     /// What has stayed on its root disk, if it has succeeded and anything has.
