@@ -81,6 +81,8 @@ pub enum Request {
     Relay { run: RunId, to: NodeId },
     /// Lets one member of a pair give up the other.
     GoOnAlone { run: RunId, warrant: spanvm_membership::Warrant },
+    /// Which runs does your folder hold something of? The reply is [`Reply::Stored`].
+    Stored,
 }
 
 /// What a node answers.
@@ -108,6 +110,8 @@ pub enum Reply {
     Room(Option<u64>),
     /// See [`Request::RemovedCopy`].
     CopyPart(CopyPart),
+    /// See [`Request::Stored`].
+    Stored(Vec<spanvm_disk::Stored>),
 }
 
 /// A guest that is about to boot, less the contents of its memory and its disks.

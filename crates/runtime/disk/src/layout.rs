@@ -54,6 +54,11 @@ pub(crate) fn seal_path(copy: &Path) -> PathBuf {
     copy.join("seal.json")
 }
 
+/// The runs that have a place in a folder.
+pub(crate) fn runs(folder: &Path) -> Result<Vec<RunId>, Error> {
+    Ok(entries(&folder.join("disks"), "run-")?.into_iter().filter_map(|(_, id)| id.parse().ok()).collect())
+}
+
 /// The sealed copies in a folder, of every run. One whose seal cannot be read is not among them.
 pub(crate) fn sealed_copies(folder: &Path) -> Result<Vec<(PathBuf, Seal)>, Error> {
     let runs = entries(&folder.join("disks"), "run-")?;

@@ -44,6 +44,7 @@ mod share;
 mod sparse;
 mod stamp;
 mod storage;
+mod stored;
 mod transfer;
 mod whereabouts;
 
@@ -67,5 +68,6 @@ pub use share::{
 pub use sparse::{Extent, Extents};
 pub use stamp::{FlushNumber, Stamp};
 pub use storage::{Damage, Edit, Seal, Span, Storage, ViewRecord};
+pub use stored::Stored;
 pub use transfer::{Export, Import, Target};
 pub use whereabouts::{Whereabouts, name_of};

@@ -110,6 +110,9 @@ fn answer_all(node: &Node, mut client: ClientStream) -> Result<(), WireError> {
             Request::Suspend { run, view } => {
                 reply(guest_of(node, run).map(|guest| guest.request_suspension(view, SuspensionStep::Ask)))
             }
+            Request::Stored => {
+                spanvm_disk::Stored::all_in(&node.folder().0).map_or_else(refusal, Reply::Stored)
+            }
             Request::Share(run) => Reply::Share(ShareReport::of(&node.folder().0, run)),
             Request::LoadShare { run, view } => return resuming::serve(node, &mut client, run, view),
             Request::Leave { run, snapshot, last_view } => match guest_of(node, run) {

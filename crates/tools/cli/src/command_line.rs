@@ -1,13 +1,15 @@
 //! From the program's words to its [`Arguments`]: QEMU's names become ours, and a cluster file fills the gaps.
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fs;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow};
 use clap::error::{ContextKind, ErrorKind};
 use clap::parser::ValueSource;
 use clap::{CommandFactory, Parser};
+use spanvm_job::Place;
 
 use crate::arguments::Arguments;
 use crate::{cluster_file, qemu};
@@ -29,7 +31,7 @@ pub fn parse(words: impl Iterator<Item = OsString>) -> Result<Option<Arguments>>
     }
 }
 
-/// What the `--config` file says, less the flags that the words give themselves; and its own path, with those in it.
+/// What the `--config` file says, less what the words replace; and its own path, with those in it.
 fn read_cluster_file(words: &[OsString]) -> Result<(Vec<OsString>, Vec<PathBuf>)> {
     // The words may be incomplete without the file. Their mistakes are told when they are parsed again with it.
     let Ok(all) = Arguments::command().ignore_errors(true).try_get_matches_from(words) else {
@@ -44,8 +46,24 @@ fn read_cluster_file(words: &[OsString]) -> Result<(Vec<OsString>, Vec<PathBuf>)
     let flags = cluster_file::flags(&text, folder, &Arguments::command(), verb)
         .with_context(|| path.display().to_string())?;
     let is_given = |id: &clap::Id| given.value_source(id.as_str()) == Some(ValueSource::CommandLine);
-    let flags = flags.into_iter().filter(|(id, _)| !is_given(id)).map(|(_, word)| word);
+    let is_replaced = |id: &clap::Id, word: &OsString| {
+        let value = word.as_bytes().splitn(2, |&byte| byte == b'=').last().unwrap_or_default();
+        let mut own = given.get_raw(id.as_str()).into_iter().flatten();
+        name_in_list(id, value)
+            .is_none_or(|name| own.any(|it| name_in_list(id, it.as_bytes()).as_ref() == Some(&name)))
+    };
+    let flags =
+        flags.into_iter().filter(|(id, word)| !(is_given(id) && is_replaced(id, word))).map(|(_, word)| word);
     Ok((flags.collect(), [vec![path.clone()], cluster_file::paths(&text, folder)].concat()))
+}
+
+/// For a flag that adds to the file's list, what one of its values sets: a variable, or a path in the guest.
+fn name_in_list(id: &clap::Id, value: &[u8]) -> Option<PathBuf> {
+    match id.as_str() {
+        "env" => value.split(|&byte| byte == b'=').next().map(|name| OsStr::from_bytes(name).into()),
+        "shares" => Some(Place::guest_path_of(OsStr::from_bytes(value).as_ref())),
+        _ => None,
+    }
 }
 
 /// Whether the mistake is a word that is neither a flag nor a flag's value.

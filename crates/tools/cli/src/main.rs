@@ -143,9 +143,9 @@ fn execute(Arguments { command, mut reserved, .. }: Arguments) -> Result<u8> {
 }
 
 fn status(subject: &Subject, json: bool) -> Result<()> {
-    let report = client::status(subject)?;
-    print(&report, json)?;
-    subject.readiness(&report).filter(|_| !json).into_iter().for_each(say);
+    let status = client::Status::of(subject, client::status(subject)?)?;
+    print(&status, json)?;
+    subject.readiness(&status.report).filter(|_| !json).into_iter().for_each(say);
     Ok(())
 }
 

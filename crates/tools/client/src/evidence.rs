@@ -71,7 +71,7 @@ impl Heard {
 /// What every copy keeps of its run, on the client's behalf.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Origin {
-    state: Option<PathBuf>,
+    pub state: Option<PathBuf>,
     /// The `--disk` file, and what it held.
     pub disk: Option<(PathBuf, Digest)>,
     #[serde(default)]

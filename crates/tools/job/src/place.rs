@@ -58,6 +58,12 @@ impl Place {
         Self::new(flag, word, given, name)
     }
 
+    /// Where the guest would have a `SOURCE[:NAME]`, even if that source is missing.
+    pub fn guest_path_of(word: &Path) -> PathBuf {
+        let (given, name) = Self::split("", word).unwrap_or((word, None));
+        Path::new(JOB_PATH).join(name.or(given.file_name().map(Path::new)).unwrap_or(given))
+    }
+
     pub(crate) fn of_container(path: &Path) -> Result<Self, JobError> {
         Self::new("--container", path, path, Some(Path::new(CONTAINER_PATH)))
     }
