@@ -348,6 +348,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [hangup-cuts-piped-input](hangup-cuts-piped-input.md) | A hangup ended the input of a job that ran on | mended |
 | [hangup-gives-one-job-anothers-output](hangup-gives-one-job-anothers-output.md) | A hangup gives one job another's output | mended |
 | [hangup-loses-unread-output](hangup-loses-unread-output.md) | A hangup lost the unread bytes in a pipe on stdout | **partly open** |
+| [client-keeps-freed-memory](client-keeps-freed-memory.md) | The client's memory grew with each failover | mended |
 | [held-console-is-dropped](held-console-is-dropped.md) | A long repair drops console output | mended |
 | [hung-disk-gets-parity-again](hung-disk-gets-parity-again.md) | A hung disk gets the second parity again and again | mended |
 | [hung-disk-holds-writes](hung-disk-holds-writes.md) | One hung replica held every write | mended |
