@@ -47,7 +47,9 @@ With three vCPUs, in an earlier run, the loads took 23 ns on the host, 1,196 bef
 goes to the table of frames, the window's tag and the samples. So what stands between this and the host is mostly that 5 accesses are in flight, and not 13: a lookup is some 45 instructions.
 
 abyss with `-b 192M` on the short reads, with four vCPUs, took 9.2 and 8.9 s before, and 8.5 and 10.5 s after, turn about and under the second rule below. With `-b 8G` it took 44 s: 10 for zeroing the filter, and about 20 for first touches.
-`wide_vs_narrow_local` itself was not measured with this change.
+
+On all of *E. coli*, with eight vCPUs on eight cores, it took 37.5 s with `-b 192M` and 115.7 s with `-b 24G`, in one run each. **That is 3.1 times, against a bar of 2.5,** which is for twenty vCPUs. The contigs' lengths
+agreed to one byte. That run was not profiled. By the rates above, about 30 s of the difference is zeroing, and about 7 s is first touches.
 
 ## What went wrong
 
