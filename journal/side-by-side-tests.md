@@ -29,7 +29,7 @@ The other 312 took 2,990 s and 2,110 CPU-seconds in all, which is 0.71 of a core
 | Builds | The release, the tests, the guests and the lints run together. The lints have their own folder, or they would wait for Cargo's lock. |
 | `gigabytes` | It runs beside the simulator and the other tests that start no cluster, since its writes would hold up any other cluster's disk. |
 | `spanvm-verify` | Three runs on 16 cores, where it had six on 32. Four cores for each would save a third, but its limits were never tried so. |
-| Acceptance tests | Twelve parts, each with a lane and one cluster at a time. They had eight cores for each, and all 32 in common. |
+| Acceptance tests | Twelve parts, each with a lane and one cluster at a time. They had eight cores for each, and all 32 in common. Three parts were run so, and their 106 tests passed in 105 to 164 s a part. |
 | The 39 open scripts | They moved to `make test-open`. They could fail the gate only by a set-up that failed, or by a wrong answer that was not their bug. |
 | `steered-counter` | It came in, and took 218 s on eight cores. Each of its faults waits up to 300 s for the nodes to choose chunks, so a change of steering can fail it. |
 | `make check` | Without the long searches its tests take 115 s on six cores, which is under a third. |
