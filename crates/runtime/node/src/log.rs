@@ -94,7 +94,8 @@ impl Write for BoundedFile {
     fn write(&mut self, lines: &[u8]) -> io::Result<usize> {
         if self.file.metadata()?.len() >= MOST_FILE_BYTES {
             // It is not renamed, since stderr may be the same file. On a full disk the newer lines are worth more than these.
-            let _ = fs::copy(&self.path, self.path.with_added_extension("1"));
+            // A confined node may not set a file's mode, as `fs::copy` would.
+            let _ = fs::read(&self.path).and_then(|old| fs::write(self.path.with_added_extension("1"), old));
             self.file.set_len(0)?;
         }
         self.file.write(lines)

@@ -26,7 +26,7 @@ pub(crate) fn run(engine: &Engine, me: NodeId) {
 
 /// Another member's scrub may find damage at the same time, so this node needs the log's excuse, which one member has at a time.
 fn may_stop(engine: &Engine, me: NodeId, can_be_spared: impl Fn() -> bool) -> bool {
-    let is_excused = || engine.membership().excused == Some(me);
+    let (is_excused, mut has_asked) = (|| engine.membership().excused == Some(me), false);
     loop {
         if is_excused() {
             // An excuse cannot be given back, so it is used as soon as it can be.
@@ -35,7 +35,9 @@ fn may_stop(engine: &Engine, me: NodeId, can_be_spared: impl Fn() -> bool) -> bo
             }
         } else if can_be_spared() {
             engine.ask_to_be_excused_for_damage();
-        } else {
+            has_asked = true;
+        } else if !has_asked {
+            // After asking, this node may have an excuse that a loss hides. No other member gets one until that is used.
             return false;
         }
         sleep(INTERVAL);
