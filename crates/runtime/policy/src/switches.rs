@@ -114,8 +114,7 @@ impl Switches {
     /// Whether a heuristic is in use.
     #[inline]
     pub fn is_on(self, heuristic: Heuristic) -> bool {
-        // Drafts fill new memory several times as fast (journal/extents.md). They are off until every check has passed with them.
-        self.off >> heuristic as u8 & 1 == 0 && heuristic != Heuristic::Drafts
+        self.off >> heuristic as u8 & 1 == 0
     }
 }
 
