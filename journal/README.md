@@ -44,6 +44,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [reservations](reservations.md) | A store-conditional after a word has changed and changed back. |
 | [interrupt-room](interrupt-room.md) | Bounding the interrupts that wait, without losing one. |
 | [faster-translation](faster-translation.md) | A lookup that fits the caches, and longer turns for vCPUs. |
+| [translating-a-terabyte](translating-a-terabyte.md) | Leaves of four bytes, and one table of frames for TLBs that thrash. |
 | [cpu-benchmark](cpu-benchmark.md) | One node against QEMU. |
 
 ## Shared memory
@@ -66,13 +67,18 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [remote-runahead](remote-runahead.md) | Finding a gathered thread's lines on the other nodes' cores. |
 | [chunks](chunks.md) | Shared tables on every node's cores, by chunks that commit by value. |
 | [assemblers-on-chunks](assemblers-on-chunks.md) | What made chunks twice as fast, and why they stay off. |
+| [near-or-far](near-or-far.md) | The home's word on whose a page is, going far early, and steering by counts. |
+| [homes-that-scale](homes-that-scale.md) | Holds by line, far memory in parts, and two rules that gained nothing. |
+| [links](links.md) | Learned links, scans of arrays, and long passes. |
 | [refused-work](refused-work.md) | Speed work that was reverted, and which entries describe it. |
 | [lending](lending.md) | Keeping the kernel on one node, which lends harts to the rest. |
 | [one-placement](one-placement.md) | One node places the vCPUs, and a refusal undoes its epoch. |
 | [tighter-hub](tighter-hub.md) | Why abyss is slow on ten nodes, a cure that still spills at times, and where idba spends its time. |
 | [split-lines](split-lines.md) | A writer for each word of a line that is shared falsely. |
 | [first-touch](first-touch.md) | What a blank page costs, and leases that let a node skip clearing it. |
+| [extents](extents.md) | Blank and repeated memory, by the extent. |
 | [spin-locks](spin-locks.md) | Why `pthread_spin_lock` starved all but one thread. |
+| [whose-ticket-has-come](whose-ticket-has-come.md) | Running spinners in the order in which they came. |
 | [hot-page](hot-page.md) | A page that 128 vCPUs fight for. |
 | [delegation](delegation.md) | Sending the vCPU to the page. |
 | [split-pages](split-pages.md) | Sharing by the cache line: built, measured, and not kept. |
@@ -85,6 +91,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 |---|---|
 | [baseline](baseline.md) | The first version that ran them on many nodes. |
 | [where-the-time-goes](where-the-time-goes.md) | The main job phase by phase, at full size and on one machine, beside its limits. |
+| [accounts-and-phases](accounts-and-phases.md) | Counting waits by vCPU, finding phases, and the tight baseline. |
 | [early-figures](early-figures.md) | What the first release measured. |
 | [slow-links](slow-links.md) | Why Linux all but stopped on a 3 ms link. |
 | [gathering](gathering.md) | Moving every vCPU to one node. |
@@ -131,6 +138,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [riding](riding.md) | The pause with hundreds of nodes, and lanes without connections. |
 | [crowded-gathering](crowded-gathering.md) | Gathering over a hundred vCPUs for each core. |
 | [full-size](full-size.md) | Booting Linux with 384 vCPUs and 1,536 GiB, and on 64 nodes. |
+| [many-nodes](many-nodes.md) | Hundreds of nodes through a loss again. |
 | [separate-machines](separate-machines.md) | Ten machines on a slow network, and two pauses that were too long. |
 | [whole-size](whole-size.md) | Linux fills 1.5 TB on separate machines, and loses two of them. |
 | [slabs-on-disk](slabs-on-disk.md) | A guest that does not fit in RAM. |
@@ -166,6 +174,9 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [whole-answers](whole-answers.md) | Plain rules for leftover processes, links and kept disks, and a runner that comes with its client. |
 | [endings](endings.md) | Keeping a job's results however it ends, and keeping them inside `--out`. |
 | [suspend](suspend.md) | Saving a guest as one more view, and when a snapshot is stale. |
+| [redo-log](redo-log.md) | Surviving a power cut of all nodes. It is simulated, and not yet on real nodes. |
+| [work-that-stays](work-that-stays.md) | Which disks are kept when a job succeeds. |
+| [workdir](workdir.md) | Running in the user's own folder, and bringing the changes back. |
 | [spent-snapshots](spent-snapshots.md) | Why two nodes must know that a snapshot is stale before any output leaves. |
 | [way-in](way-in.md) | `exec`, `cp`, detached jobs, and when a guest is lost for good. |
 | [shared-input](shared-input.md) | `--share` with a server that remembers nothing, links among the inputs, and growing the disk. |
@@ -176,6 +187,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [linux-image](linux-image.md) | Building a stock Debian guest without root. |
 | [own-programs](own-programs.md) | Programs for x86-64, packages' scripts, and a sysroot. |
 | [x86-emulators](x86-emulators.md) | Why x86-64 programs run on QEMU, although box64 is faster. |
+| [x86-emulator](x86-emulator.md) | Building that emulator from source, for atomics, advice and robust locks. |
 | [closed-pipes](closed-pipes.md) | When a closed pipe counts as an end. |
 | [one-root](one-root.md) | One root for a container, and no shell before a job's program. |
 | [limits-that-stay](limits-that-stay.md) | Known limits of jobs and of security, and why each stays. |
@@ -198,6 +210,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [fourteenth-check](fourteenth-check.md) | Why CI refused the first fixes, six more reviews, and the outside check. |
 | [pairs](pairs.md) | How a guest on two nodes outlives either, and who decides which goes on. |
 | [x86-stack](x86-stack.md) | Giving an emulated program a stack that follows its limit. |
+| [side-by-side-tests](side-by-side-tests.md) | Which tests may share cores. |
 | [fifteenth-check](fifteenth-check.md) | Reviews of pairs, upgrades and real assemblers, the main job with a kill, and old suspicions. |
 | [sixteenth-check](sixteenth-check.md) | Reviews of all that changed since f15e914, the last checks, and what the fixes cost. |
 | [checking-chunks](checking-chunks.md) | Replaying every chunk that commits, and racing them on real nodes. |
