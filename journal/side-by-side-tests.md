@@ -37,4 +37,8 @@ The other 312 took 2,990 s and 2,110 CPU-seconds in all, which is 0.71 of a core
 **Not taken.** Idle-class builds under the timed scripts: a worker that waits for a core takes its host for loaded, and behaves differently. Admitting scripts by the lane's present load:
 two runs would never be alike, and a failure could not be reproduced.
 
-**What stands in the way** of 20 minutes is likely the 200 scripts that keep four cores each, many of which only sleep. Their times come with the first whole run.
+**The first whole run took 34:56,** on 32 cores of an AMD EPYC. The builds ended at 2:21 and `gigabytes` at 6:48. `spanvm-verify` then held half of the lanes for 818 s, and the scripts
+began only at about 19:00. All stages together ran for 12,500 s. So 20 minutes needs more sharing: eight lanes give 9,600 lane-seconds in that time, and `verify` alone takes 3,300.
+
+One script failed, and did so every time: `one-loss-takes-the-scratch-room`. Its first job leaves 150 MB in the guest, [whose disk is now kept](work-that-stays.md), so its second was refused for room.
+It now frees that disk between the two.
