@@ -211,6 +211,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [pairs](pairs.md) | How a guest on two nodes outlives either, and who decides which goes on. |
 | [x86-stack](x86-stack.md) | Giving an emulated program a stack that follows its limit. |
 | [side-by-side-tests](side-by-side-tests.md) | Which tests may share cores. |
+| [seventeenth-check](seventeenth-check.md) | Drafts, wide TLBs and the new homes, from outside and by reading. |
 | [fifteenth-check](fifteenth-check.md) | Reviews of pairs, upgrades and real assemblers, the main job with a kill, and old suspicions. |
 | [sixteenth-check](sixteenth-check.md) | Reviews of all that changed since f15e914, the last checks, and what the fixes cost. |
 | [checking-chunks](checking-chunks.md) | Replaying every chunk that commits, and racing them on real nodes. |
