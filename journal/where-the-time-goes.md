@@ -67,3 +67,42 @@ The machines waited, so the way that they coordinate must change. Gathering keep
 1. Threads that share a table must run on every node, at a cost for each line that does not grow with the number of vCPUs.
 2. Memory must be first touched, filled and initialised by the extent, where it lives, with no round trip for each page.
 3. Translation must reach a terabyte.
+
+## At 0b525366, with `SPANVM_LINES=chunks`
+
+One machine of 32 AMD EPYC cores that ran nothing else; ten protected nodes of three cores; tight. The full size was not run again, since chunks are not yet the default.
+
+```
+spanvm-bench assemble --genome coli --seed 11 --runs 1 --job idba --guest-mib 768 --figure tight --only spanvm --table short
+```
+
+| Seconds | QEMU | 560f235c, default settings | With chunks | The busiest node's share, before and with chunks |
+|---|---|---|---|---|
+| idba, once each | 161 | stopped at 720, with 398 of about 431 G done | **851,** with 99.13% of the genome's 31-mers and no others | 0.52, 0.17 |
+| The counter, in turn | 5.2 | 97.5, 114.8, 75.8 | 70.9, 67.5, 58.4, each with the right digest | 0.13 to 0.65, 0.11 |
+
+**Every node now works, and idba is no faster for it:** 5.3 times QEMU's time, and 6.6 times the floor of 128 s that was counted on the other host. The busiest node was 205 MiB beyond its cap.
+
+| idba's phase, named by its place in the job | From, s | G | MIPS | Half, 90% and all nodes done, s | Host cores: computing, and in the kernel | The vCPUs' time up to the 90%, in % | Why the last was last |
+|---|---|---|---|---|---|---|---|
+| Reading, and the first round of counting | 0 | 36 | 476 | 67, 76, 76 | 12, 7 | idle 62, running 14, batches 6, kernel's pages 6 | |
+| Counting | 76 | 57 | 907 | 57, 62, 63 | 16, 9 | running 32, idle 31, batches 10, kernel's pages 10 | Kernel's pages |
+| | 139 | 28 | 827 | 26, 32, 34 | 16, 8 | idle 34, running 30, batches 10, kernel's pages 9 | Kernel's pages |
+| | 173 | 57 | 933 | 57, 59, 61 | 17, 9 | running 32, idle 22, kernel's pages 16, batches 12 | It was running |
+| | 234 | 58 | 676 | 80, 85, 86 | 16, 9 | idle 35, running 24, kernel's pages 16, batches 9 | It was running |
+| Reading back, and refreshing | 320 | 9 | 105 | 84, 86, 87 | 11, 7 | idle 68, running 11, batches 9, kernel's pages 4 | Three times the work |
+| The second pass | 407 | 77 | 977 | 77, 78, 79 | 19, 10 | running 44, batches 26, idle 9, kernel's pages 8 | It was running |
+| Walking | 486 | 17 | 187 | 86, 86, 91 | 17, 12 | single lines 46, owned lines 14, running 13, a core 11 | Four times the work |
+| Bubbles | 577 | 12 | 260 | 46, 46, 48 | 9, 6 | spinning 38, idle 25, a core 12, owned lines 11 | It had nearly all of the work |
+| The index | 625 | 14 | 268 | 37, 49, 53 | 9, 6 | idle 75, spinning 11, kernel's pages 4 | The same |
+| Aligning | 677 | 60 | 649 | 92, 92, 92 | 19, 9 | running 44, batches 16, idle 14, single lines 9 | |
+| The rest | 769 | 5 | 64 | 75, 78, 80 | 10, 6 | idle 58, whole pages 13, a core 10, owned lines 6 | Kernel's pages |
+
+The host's kernel time is nearly all sending and receiving. The disk takes next to none. The tails between nodes are short, at most 5 s.
+
+### What stands in the way
+
+1. **Phases with one or a few threads.** vCPUs were idle for 36% of the job, and five rows with 57 G, an eighth of the instructions, took 359 s. A lone rehash does 4 MIPS.
+   Gathered, 560f235c ends its counting at 179 s, and chunks at 407. From there on it is the slower: 535 s for the next 164 G, against about 330.
+2. **The cost of a line.** The second pass keeps 29 of 30 cores busy for 977 MIPS, a third of that in the host's TCP. One node's three cores do 1,500 on whole pages.
+3. **The guest's kernel,** for the counter: 38 to 42% of its vCPUs' time. An earlier build, without `defrag=always` in the guest, was at 6 of 8 G after 40 s, and these reached that after 48 to 65. The two were not timed in turn.
