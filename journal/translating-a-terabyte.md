@@ -51,6 +51,8 @@ abyss with `-b 192M` on the short reads, with four vCPUs, took 9.2 and 8.9 s bef
 On all of *E. coli*, with eight vCPUs on eight cores, it took 37.5 s with `-b 192M` and 115.7 s with `-b 24G`, in one run each. **That is 3.1 times, against a bar of 2.5,** which is for twenty vCPUs. The contigs' lengths
 agreed to one byte. That run was not profiled. By the rates above, about 30 s of the difference is zeroing, and about 7 s is first touches.
 
+With twenty vCPUs on 32 quiet cores, and with [drafts](extents.md) on, `spanvm-bench size --figure local` gave 83.1 s over 36.3, which is **2.29 and meets the bar.** That is one run with checked contigs, before the last two changes to TLBs and spinners.
+
 ## What went wrong
 
 - **Becoming wide too soon.** The first rule was that a table of 32,768 entries had been replaced once. Any sweep did that. The second counted 131,072 scattered misses, which a table of 256 MiB reaches just before it would have grown. Its

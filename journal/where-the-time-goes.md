@@ -102,7 +102,7 @@ The host's kernel time is nearly all sending and receiving. The disk takes next 
 
 ### What stands in the way
 
-1. **Phases with one or a few threads.** vCPUs were idle for 36% of the job, and five rows with 57 G, an eighth of the instructions, took 359 s. A lone rehash does 4 MIPS.
-   Gathered, 560f235c ends its counting at 179 s, and chunks at 407. From there on it is the slower: 535 s for the next 164 G, against about 330.
+1. **Lone threads, chains and fights.** vCPUs were idle for 36% of the job, and five rows with 57 G, an eighth of the instructions, took 359 s. A lone rehash does 4 MIPS.
+   Gathered, 560f235c ends its counting at 179 s, and chunks at 407. From there on 560f235c is the slower: 535 s for the next 160 G, against about 320.
 2. **The cost of a line.** The second pass keeps 29 of 30 cores busy for 977 MIPS, a third of that in the host's TCP. One node's three cores do 1,500 on whole pages.
 3. **The guest's kernel,** for the counter: 38 to 42% of its vCPUs' time. An earlier build, without `defrag=always` in the guest, was at 6 of 8 G after 40 s, and these reached that after 48 to 65. The two were not timed in turn.
