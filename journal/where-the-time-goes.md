@@ -79,9 +79,12 @@ spanvm-bench assemble --genome coli --seed 11 --runs 1 --job idba --guest-mib 76
 | Seconds | QEMU | 560f235c, default settings | With chunks | The busiest node's share, before and with chunks |
 |---|---|---|---|---|
 | idba, once each | 161 | stopped at 720, with 398 of about 431 G done | **851,** with 99.13% of the genome's 31-mers and no others | 0.52, 0.17 |
+| abyss, once each | 120 | stopped at 155, with 10 of about 410 G done | stopped at 371, with 146 G done; unchecked | 0.97, 0.13, of what was done |
 | The counter, in turn | 5.2 | 97.5, 114.8, 75.8 | 70.9, 67.5, 58.4, each with the right digest | 0.13 to 0.65, 0.11 |
 
 **Every node now works, and idba is no faster for it:** 5.3 times QEMU's time, and 6.6 times the floor of 128 s that was counted on the other host. The busiest node was 205 MiB beyond its cap.
+
+With default settings on both, idba on *H. pylori* is as fast as before: 90.8, 88.9 and 90.6 s at 560f235c, and 85.0, 92.7 and 88.6 s, in turn. All contigs were checked against the genome, and not against QEMU's.
 
 | idba's phase, named by its place in the job | From, s | G | MIPS | Half, 90% and all nodes done, s | Host cores: computing, and in the kernel | The vCPUs' time up to the 90%, in % | Why the last was last |
 |---|---|---|---|---|---|---|---|
