@@ -42,3 +42,14 @@ began only at about 19:00. All stages together ran for 12,500 s. So 20 minutes n
 
 One script failed, and did so every time: `one-loss-takes-the-scratch-room`. Its first job leaves 150 MB in the guest, [whose disk is now kept](work-that-stays.md), so its second was refused for room.
 It now frees that disk between the two.
+
+**A second run, ordered by those times, was stopped at 23 minutes,** after `stall-on-slow-links` had waited 5.0 s beside `spanvm-verify`. In the first it had run later, and waited 3.3 s. So the first order stays.
+That script has little room on any build. Eight ran side by side, on four cores each, and all passed:
+
+| Worst wait of each run, in seconds | |
+|---|---|
+| 560f235c | 3.2, 3.3, 3.5, 4.3, 4.4, 4.5, 4.6, 4.7 |
+| 0b525366 | 3.4, 3.5, 3.6, 3.8, 3.9, 4.2, 4.3, 4.9, 4.9 |
+| The same, without drafts | 3.4, 3.9, 3.9, 4.0, 4.3, 4.3 |
+
+So no regression shows, and it will fail now and then until a loss on slow links costs less. A ninth run of 560f235c had not ended when these were read.
