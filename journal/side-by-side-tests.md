@@ -48,8 +48,8 @@ That script has little room on any build. Eight ran side by side, on four cores 
 
 | Worst wait of each run, in seconds | |
 |---|---|
-| 560f235c | 3.2, 3.3, 3.5, 4.3, 4.4, 4.5, 4.6, 4.7 |
+| 560f235c | 3.2, 3.3, 3.5, 4.3, 4.4, 4.5, 4.6, 4.7, 4.8 |
 | 0b525366 | 3.4, 3.5, 3.6, 3.8, 3.9, 4.2, 4.3, 4.9, 4.9 |
 | The same, without drafts | 3.4, 3.9, 3.9, 4.0, 4.3, 4.3 |
 
-So no regression shows, and it will fail now and then until a loss on slow links costs less. A ninth run of 560f235c had not ended when these were read.
+So no regression shows, and it will fail now and then until a loss on slow links costs less.
