@@ -1,9 +1,9 @@
 //! Where the vCPUs run while programs use a table that fits in no node. Counts decide this, and nothing is tried.
 //!
 //! They are spread, and run chunks, as soon as some node is busy with lines. They stay so while only one of them works, since a
-//! move would empty every cache. Threads that fight for locks undo chunk after chunk, and get less done than one node's cores
-//! would. So they are gathered, for twice as long each time in a row. When no lines have been fetched for a while,
-//! [`Steering`](crate::Steering) decides again.
+//! move would empty every cache. Threads that fight for locks undo chunk after chunk, and those that keep calling the kernel vote
+//! all the time. Both get less done than one node's cores would. So they are gathered, for twice as long each time in a row.
+//! When no lines have been fetched for a while, or one node might hold the table, [`Steering`](crate::Steering) decides.
 
 use spanvm_units::GuestTime;
 
@@ -11,11 +11,12 @@ use crate::steering::LONGEST_FIGHT;
 use crate::{Tally, WINDOW_TICKS};
 
 const SECOND: u64 = GuestTime::TICKS_PER_SECOND;
-/// Threads *fight* if they commit fewer instructions than this for each chunk that a rival undoes.
+/// Threads *fight* if they commit fewer instructions than this for each chunk that a rival undoes, and for each that is voted on.
 const INSTRUCTIONS_PER_LOST_CHUNK: u64 = 50_000;
+const INSTRUCTIONS_PER_VOTE: u64 = 1_000;
 /// A shorter fight costs less than two moves.
 const FIGHT_BEFORE_GATHERING: u64 = SECOND / 2;
-const SHORTEST_STAY: u64 = SECOND;
+const SHORTEST_STAY: u64 = 2 * SECOND;
 const LONGEST_STAY: u64 = 32 * SECOND;
 /// A fight is not the next in a row if chunks have run for this long since the last.
 const PEACE: u64 = 5 * SECOND;
@@ -44,13 +45,14 @@ pub struct FarSteering {
 }
 
 impl FarSteering {
-    /// Takes all nodes' tally of an epoch. Says what to do, unless no such table is in use.
-    pub fn handle_tally(&mut self, tally: Tally) -> Option<Course> {
+    /// Takes all nodes' tally of an epoch. Says what to do, unless no such table is in use. The vCPUs may [have to stay](crate::Steering::keeps_gathered).
+    pub fn handle_tally(&mut self, tally: Tally, must_stay_gathered: bool) -> Option<Course> {
         self.now = self.now.saturating_add(tally.elapsed);
         self.window.extend(tally);
-        if self.window.elapsed >= WINDOW_TICKS || self.course.is_none() {
+        if self.window.elapsed >= WINDOW_TICKS || self.course.is_none() || must_stay_gathered {
             let window = std::mem::take(&mut self.window);
-            let course = self.choose(&window);
+            let course =
+                self.choose(&window).filter(|&course| course == Course::Gather || !must_stay_gathered);
             if course != self.course {
                 (self.course, self.since, self.fought_for, self.quiet_for) = (course, self.now, 0, 0);
             }
@@ -63,10 +65,16 @@ impl FarSteering {
         self.course
     }
 
+    /// For how much longer it will keep them gathered.
+    pub(crate) fn stay_left(&self) -> u64 {
+        self.since.saturating_add(self.stay).saturating_sub(self.now)
+    }
+
     fn choose(&mut self, window: &Tally) -> Option<Course> {
         let lasting = |so_far: u64, goes_on| if goes_on { so_far.saturating_add(window.elapsed) } else { 0 };
-        let has_table = window.is_busy_with_lines && !window.may_fit_hub();
-        let fights = window.instructions < window.lost_chunks.saturating_mul(INSTRUCTIONS_PER_LOST_CHUNK);
+        let has_table = window.is_busy_with_lines && !window.may_fit_one_node();
+        let fights = window.instructions < window.lost_chunks.saturating_mul(INSTRUCTIONS_PER_LOST_CHUNK)
+            || window.instructions < window.voted_chunks.saturating_mul(INSTRUCTIONS_PER_VOTE);
         (self.fought_for, self.quiet_for) =
             (lasting(self.fought_for, fights), lasting(self.quiet_for, !has_table));
         let is_stuck = self.fought_for >= FIGHT_BEFORE_GATHERING || window.longest_fight >= LONGEST_FIGHT;
@@ -80,7 +88,8 @@ impl FarSteering {
                 Some(Course::Gather)
             }
             _ if has_table => Some(Course::Spread),
-            _ => self.course.filter(|_| self.quiet_for < QUIET),
+            Some(Course::Spread) if self.quiet_for < QUIET => self.course,
+            _ => None,
         }
     }
 }

@@ -18,7 +18,7 @@ use spanvm_memory::sparse_table;
 use spanvm_units::{Access, GuestTime, LINE_BYTES, LineNumber, PAGE_BYTES, PageNumber};
 
 use crate::regions::{Regions, adjust};
-use crate::scatter::{Finding, Scatter};
+use crate::scatter::Scatter;
 use crate::splitting::Splits;
 use crate::{Renting, Users};
 
@@ -238,12 +238,10 @@ impl Grains {
         if !self.may_use_chunks() || self.renting.is_on() {
             return;
         }
-        match self.scatter.handle_miss(page, instructions, was_taken) {
-            Some(Finding::Vast(pages)) => self.regions.expect_use_of(pages),
-            Some(Finding::Shared) if !self.is_gathered => {}
-            _ => return,
+        // Gathered vCPUs only call for chunks. They may have to stay, and renting would end compression.
+        if self.scatter.handle_miss(page, instructions, was_taken) && !self.is_gathered {
+            self.renting.begin_busily();
         }
-        self.renting.begin_busily();
     }
 
     /// A page is in the way of a stream of reads. Says whether it should come whole.
@@ -285,7 +283,7 @@ impl Grains {
 
     /// About how many pages those have lately come from.
     pub fn rented_pages(&self) -> u64 {
-        self.regions.used_pages() as u64
+        self.regions.used_pages().max(self.scatter.vast_pages().unwrap_or(0)) as u64
     }
 
     /// Whether the pages that are rented are far, so that programs use them in chunks. Gathered vCPUs own their lines, since
@@ -297,7 +295,7 @@ impl Grains {
 
     /// Whether this node fetches so many lines that the vCPUs should try chunks, or go on with them.
     pub fn calls_for_chunks(&self) -> bool {
-        self.may_use_chunks() && self.renting.is_busy()
+        self.may_use_chunks() && (self.renting.is_busy() || self.scatter.vast_pages().is_some())
     }
 
     /// Some node calls for chunks.
@@ -320,6 +318,7 @@ impl Grains {
     /// Time has passed.
     pub fn on_time(&self, now: Duration, is_gathered: bool) {
         self.regions.handle_time(now);
+        self.scatter.handle_time(now);
         self.renting.on_time(now, is_gathered);
     }
 

@@ -36,7 +36,6 @@ pub struct Placer {
     offer: Option<Offer>,
     vcpus: u64,
     devices: Option<NodeId>,
-    has_hub: bool,
     switches: Switches,
     tallies: Mutex<Tallies>,
 }
@@ -92,8 +91,7 @@ impl Placer {
     }
 
     /// Learns the members of the view that has just been entered, and where it has the vCPUs.
-    pub fn learn_hosts(&mut self, view: &View, has_hub: bool) {
-        self.has_hub = has_hub;
+    pub fn learn_hosts(&mut self, view: &View) {
         (self.vcpus, self.devices) =
             (view.shape.vcpus.into(), Some(view.devices).filter(|_| view.members.len() > 1));
         let members = view.members.iter().map(|member| member.id).collect();
@@ -107,9 +105,11 @@ impl Placer {
         lately.merge(sheet);
     }
 
-    /// A chunk has been undone because of what another vCPU did.
-    pub fn on_lost_chunk(&self) {
-        self.tallies.lock().running.lost_chunks += 1;
+    /// A chunk has been voted on. It commits, or is lost because of what another vCPU did.
+    pub fn on_vote(&self, commits: bool) {
+        let running = &mut self.tallies.lock().running;
+        running.voted_chunks += 1;
+        running.lost_chunks += u64::from(!commits);
     }
 
     /// A vCPU hands in what it did in its whole epoch.
@@ -133,7 +133,6 @@ impl Placer {
             elapsed: now.0.saturating_sub(std::mem::replace(&mut self.since, now).0),
             written_pages: pages.written as u64,
             offer,
-            has_hub: self.has_hub,
             has_kernel_stalled: self.tallies.get_mut().stalls.are_remembered(now),
             devices_offer: offer.filter(|_| has_devices),
             ..std::mem::take(&mut self.tallies.get_mut().running)
@@ -163,7 +162,8 @@ impl Placer {
             return tally;
         }
         let Tallies { steering, far, grouping, next, lender, .. } = tallies;
-        let course = far.handle_tally(tally);
+        let noted = steering.note(tally);
+        let course = far.handle_tally(noted, steering.keeps_gathered(&noted));
         if self.switches.shuffles {
             grouping.shuffle(tally.elapsed);
         } else if grouping.handle_epoch(
@@ -176,11 +176,11 @@ impl Placer {
         }
         *next = match course {
             Some(Course::Spread) => None,
-            Some(Course::Gather) => next.or(tally.best_offer().map(|offer| offer.node)),
-            None => steering.handle_tally(tally),
+            Some(Course::Gather) => next.or(noted.offer.map(|offer| offer.node)),
+            None => steering.steer(noted),
         };
         if course.is_some() {
-            steering.resume_from(*next);
+            steering.resume_from(*next, far.stay_left());
         }
         let lends = self.switches.lending.applies(&tally, next.is_some());
         *lender = next.or(*lender).or(self.devices).filter(|_| lends);

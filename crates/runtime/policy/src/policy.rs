@@ -202,7 +202,10 @@ impl Policy {
         match to.gathered_on {
             Some(_) => self.grains.renting.on_gathering(self.placer.calls_for_pages()),
             None if !was_gathered => {}
-            None => self.grains.renting.on_spreading(self.placer.last_tally().relies_on_lines, now),
+            None => {
+                let tally = self.placer.last_tally();
+                self.grains.renting.on_spreading(tally.relies_on_lines || tally.is_busy_with_lines, now)
+            }
         }
         if was_gathered || to.gathered_on.is_some() {
             (self.contested, self.hot_pages, self.grains.splits) = Default::default();

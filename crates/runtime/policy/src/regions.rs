@@ -64,11 +64,6 @@ impl Regions {
         self.of(page).inspect(|it| adjust(&it.privacy, |privacy| privacy.saturating_sub(PRIVACY_PER_RECALL)));
     }
 
-    /// About so many pages are in use, though few lines have been fetched yet.
-    pub fn expect_use_of(&self, pages: usize) {
-        self.used.store(pages / REGION_PAGES, Relaxed);
-    }
-
     pub fn used_pages(&self) -> usize {
         self.used.load(Relaxed) * REGION_PAGES
     }

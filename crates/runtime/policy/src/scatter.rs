@@ -4,6 +4,8 @@
 //! misses that come thick and fast, and each in another region, already show how large the table is. Pages that other nodes
 //! keep taking away show that it is shared. They may be few, since threads that fight for a table's locks seldom get to the table.
 
+use std::time::Duration;
+
 use rustc_hash::FxHashSet;
 use spanvm_sync::Mutex;
 use spanvm_units::PageNumber;
@@ -20,6 +22,8 @@ const MOST_MISSES_PER_REGION: usize = 4;
 const LEAST_TAKEN_PAGES: usize = 4;
 /// A table is *vast* if it is so many times as large as the cache, which may hold it compressed.
 const VAST_CACHES: usize = 4;
+/// It is forgotten if no round ends in so long.
+const LAPSE: Duration = Duration::from_millis(500);
 
 /// What a node's programs have lately missed, while it did not rent.
 #[derive(Default)]
@@ -28,20 +32,13 @@ pub(crate) struct Scatter {
     evidence: Mutex<Evidence>,
 }
 
-/// Why programs should use their pages by the line.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Finding {
-    /// They use so many pages at least, which no node can hold.
-    Vast(usize),
-    /// They fight with other nodes for several.
-    Shared,
-}
-
 #[derive(Default)]
 struct Evidence {
     round: Round,
     /// Those of all the rounds in a row that were dense and scattered.
     regions: FxHashSet<usize>,
+    now: Duration,
+    lapses_at: Duration,
 }
 
 #[derive(Default)]
@@ -59,27 +56,44 @@ impl Scatter {
     }
 
     /// A program misses a page, so many instructions after its vCPU last did. Another node may have taken it.
-    pub fn handle_miss(&self, page: PageNumber, instructions: u64, was_taken: bool) -> Option<Finding> {
-        let Evidence { round, regions } = &mut *self.evidence.lock();
+    /// Says whether it has become clear that the table is vast, or is fought for.
+    pub fn handle_miss(&self, page: PageNumber, instructions: u64, was_taken: bool) -> bool {
+        let Evidence { round, regions, now, lapses_at } = &mut *self.evidence.lock();
         round.misses += 1;
         round.instructions += instructions.min(LONGEST_STRETCH_INSTRUCTIONS);
         round.regions.insert(page.index() / REGION_PAGES);
         round.taken_misses += usize::from(was_taken);
         round.taken_pages.extend(was_taken.then_some(page));
         if round.misses < ROUND_MISSES {
-            return None;
+            return false;
         }
         let round = std::mem::take(round);
+        *lapses_at = *now + LAPSE;
         let is_dense = round.instructions < DENSE_INSTRUCTIONS * ROUND_MISSES as u64;
         if is_dense && round.regions.len() * MOST_MISSES_PER_REGION >= ROUND_MISSES {
             regions.extend(round.regions);
         } else {
             *regions = FxHashSet::default();
         }
-        if regions.len() * REGION_PAGES >= VAST_CACHES * self.cache_pages.max(1) {
-            return Some(Finding::Vast(std::mem::take(regions).len() * REGION_PAGES));
-        }
         let is_fight = round.taken_misses >= ROUND_MISSES / 2 && round.taken_pages.len() >= LEAST_TAKEN_PAGES;
-        (is_dense && is_fight).then_some(Finding::Shared)
+        self.is_vast(regions) || is_dense && is_fight
+    }
+
+    /// How many pages the table has at least, if it is vast.
+    pub fn vast_pages(&self) -> Option<usize> {
+        let regions = &self.evidence.lock().regions;
+        self.is_vast(regions).then_some(regions.len() * REGION_PAGES)
+    }
+
+    pub fn handle_time(&self, now: Duration) {
+        let Some(mut evidence) = self.evidence.try_lock() else { return };
+        evidence.now = now;
+        if now >= evidence.lapses_at && !evidence.regions.is_empty() {
+            evidence.regions = FxHashSet::default();
+        }
+    }
+
+    fn is_vast(&self, regions: &FxHashSet<usize>) -> bool {
+        regions.len() * REGION_PAGES >= VAST_CACHES * self.cache_pages.max(1)
     }
 }

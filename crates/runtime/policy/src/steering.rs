@@ -105,8 +105,8 @@ pub struct Tally {
     pub rented_pages: u64,
     /// How many chunks were undone because of what other vCPUs did.
     pub lost_chunks: u64,
-    /// Whether some node is a hub, and is home to nothing.
-    pub has_hub: bool,
+    /// How many were voted on, lost or not.
+    pub voted_chunks: u64,
     /// The best node to gather on, if any will have them.
     pub offer: Option<Offer>,
     /// What the node with the devices offers.
@@ -160,6 +160,8 @@ pub struct Steering {
     /// Until when the world is likely to be waiting for answers from the guest.
     exchange_lasts_until: u64,
     link_is_slow_until: u64,
+    /// Until when a stall or a new view keeps the vCPUs gathered, whatever they use.
+    kept_until: u64,
     trial: Option<Trial>,
     /// How long the vCPUs were kept gathered after the last stall.
     stay_after_stall: u64,
@@ -211,7 +213,7 @@ impl Tally {
         self.is_busy_with_lines |= other.is_busy_with_lines;
         self.rented_pages = self.rented_pages.max(other.rented_pages);
         self.lost_chunks = self.lost_chunks.saturating_add(other.lost_chunks);
-        self.has_hub |= other.has_hub;
+        self.voted_chunks = self.voted_chunks.saturating_add(other.voted_chunks);
         self.offer = self.offer.max(other.offer);
         self.devices_offer = self.devices_offer.max(other.devices_offer);
         self.is_link_slow |= other.is_link_slow;
@@ -225,10 +227,9 @@ impl Tally {
         self.longest_stall >= crate::timesheet::LONGEST_STALL_TICKS
     }
 
-    /// Whether lines come from so few pages that a hub could hold them all, if it compressed some.
-    pub(crate) fn may_fit_hub(&self) -> bool {
-        self.has_hub
-            && self.offer.is_some_and(|offer| self.rented_pages - self.rented_pages / 3 <= offer.room_pages)
+    /// Whether lines come from so few pages that one node could hold them all, if it compressed some.
+    pub(crate) fn may_fit_one_node(&self) -> bool {
+        self.offer.is_some_and(|offer| self.rented_pages - self.rented_pages / 3 <= offer.room_pages)
     }
 
     /// Adds the next epoch.
@@ -297,6 +298,12 @@ impl Steering {
 
     /// Takes all nodes' tally of an epoch, and says where the vCPUs are to run.
     pub fn handle_tally(&mut self, tally: Tally) -> Placement {
+        let tally = self.note(tally);
+        self.steer(tally)
+    }
+
+    /// The half of that which does not depend on who steers. Returns the tally, with what is remembered of earlier ones.
+    pub(crate) fn note(&mut self, tally: Tally) -> Tally {
         self.now = self.now.saturating_add(tally.elapsed);
         // Only a gathered node times its round trips, but spread vCPUs seldom stall where those are quick.
         if tally.is_link_slow || self.placement.is_none() && tally.has_stall() {
@@ -309,6 +316,24 @@ impl Steering {
         }
         if let Some((lesson, offer)) = tally.lesson.zip(tally.offer) {
             self.recall(lesson, offer);
+        }
+        tally
+    }
+
+    /// Whether the vCPUs are gathered, and spreading them now could keep the world waiting.
+    pub fn keeps_gathered(&self, tally: &Tally) -> bool {
+        let is_repair_pending = tally.is_repairing && self.winner.is_some_and(|winner| winner.is_gathered);
+        self.placement.is_some()
+            && (self.now < self.kept_until || is_repair_pending || self.is_in_slow_exchange(tally))
+    }
+
+    fn is_in_slow_exchange(&self, tally: &Tally) -> bool {
+        self.now < self.exchange_lasts_until && (tally.is_link_slow || tally.is_host_loaded)
+    }
+
+    /// The other half.
+    pub(crate) fn steer(&mut self, tally: Tally) -> Placement {
+        if tally.lesson.zip(tally.offer).is_some() {
             return self.placement;
         }
         self.window.extend(tally);
@@ -336,9 +361,20 @@ impl Steering {
         self.is_window_void = true;
     }
 
-    /// Another has had the vCPUs here, so nothing that was learned before stands.
-    pub(crate) fn resume_from(&mut self, placement: Placement) {
-        *self = Self { placement, now: self.now, ..Self::default() };
+    /// Another has put the vCPUs here, so no trial stands. If it has gathered them, that is for so much longer.
+    pub(crate) fn resume_from(&mut self, placement: Placement, stay: u64) {
+        let Self { now, exchange_lasts_until, link_is_slow_until, kept_until, .. } = *self;
+        let stays_until = now.saturating_add(stay);
+        let winner = placement.map(|_| Winner { is_gathered: true, loser_speed: 0, stay, stays_until });
+        *self = Self {
+            placement,
+            now,
+            exchange_lasts_until,
+            link_is_slow_until,
+            kept_until,
+            winner,
+            ..Self::default()
+        };
     }
 
     /// What the next view should know.
@@ -351,7 +387,8 @@ impl Steering {
         let stays_until = self.now.saturating_add(stay_left.clamp(STAY_IN_NEW_VIEW, LONGEST_STAY));
         let stay = stay.min(LONGEST_STAY);
         self.winner = Some(Winner { is_gathered: true, loser_speed: 0, stay, stays_until });
-        self.placement = Some(offer.node);
+        (self.placement, self.kept_until) =
+            (Some(offer.node), stays_until.min(self.now + LEAST_STAY_AFTER_STALL));
     }
 
     fn end_stall(&mut self, window: &Tally) {
@@ -373,10 +410,8 @@ impl Steering {
         let has_stayed = self.winner.is_none_or(|winner| self.now >= winner.stays_until);
         // Thrashing can cost a hundred times the speed, and so does not wait for the end of a stay.
         let has_collapsed = self.winner.is_some_and(|winner| window.speed() < winner.loser_speed / 2);
-        let is_in_slow_exchange =
-            self.now < self.exchange_lasts_until && (window.is_link_slow || window.is_host_loaded);
         let is_promising = match self.placement {
-            Some(_) if is_in_slow_exchange => false,
+            Some(_) if self.is_in_slow_exchange(window) => false,
             Some(_) => has_stayed && window.lacks_cores(),
             None if self.best_gathered_speed > 0 && window.speed() > self.best_gathered_speed => false,
             None => (has_stayed || has_collapsed) && (window.is_thrashing() || window.only_waits_for_lines()),

@@ -22,7 +22,9 @@ fn fighting() -> Tally {
 /// How many such windows it takes to change the course, and to which.
 fn next_change(steering: &mut FarSteering, tally: Tally) -> Option<(usize, Option<Course>)> {
     let before = steering.course();
-    (1..=1000).map(|windows| (windows, steering.handle_tally(tally))).find(|&(_, course)| course != before)
+    (1..=1000)
+        .map(|windows| (windows, steering.handle_tally(tally, false)))
+        .find(|&(_, course)| course != before)
 }
 
 #[test]
@@ -35,34 +37,46 @@ fn vcpus_are_spread_at_the_first_sign_of_a_table_and_until_it_has_long_been_quie
 }
 
 #[test]
-fn a_table_that_a_hub_may_hold_is_left_to_trials() {
-    let with_hub =
-        |rented_pages| FarSteering::default().handle_tally(Tally { has_hub: true, rented_pages, ..busy() });
-    assert_eq!([with_hub(1200), with_hub(9000)], [None, SPREAD]);
+fn a_table_that_one_node_may_hold_is_left_to_trials() {
+    let course = |rented_pages| FarSteering::default().handle_tally(Tally { rented_pages, ..busy() }, false);
+    assert_eq!([course(1200), course(9000)], [None, SPREAD]);
 }
 
 #[test]
 fn threads_that_fight_are_gathered_for_longer_each_time_until_there_is_peace() {
     let steering = &mut FarSteering::default();
-    steering.handle_tally(busy());
+    steering.handle_tally(busy(), false);
     let mut stay = |peaceful_windows| {
-        (0..peaceful_windows).for_each(|_| assert_eq!(steering.handle_tally(busy()), SPREAD));
+        (0..peaceful_windows).for_each(|_| assert_eq!(steering.handle_tally(busy(), false), SPREAD));
         assert_eq!(next_change(steering, fighting()), Some((5, GATHER)));
         next_change(steering, busy()).expect("they are spread again").0
     };
-    assert_eq!([0, 0, 0, 50].map(&mut stay), [10, 20, 40, 10]);
+    assert_eq!([0, 0, 0, 50].map(&mut stay), [20, 40, 80, 20]);
 }
 
 #[test]
 fn a_vcpu_that_stands_still_gathers_them_however_fast_the_rest_are() {
     let steering = &mut FarSteering::default();
-    steering.handle_tally(busy());
-    assert_eq!(steering.handle_tally(Tally { longest_fight: 5 * WINDOW_TICKS, ..busy() }), GATHER);
+    steering.handle_tally(busy(), false);
+    assert_eq!(steering.handle_tally(Tally { longest_fight: 5 * WINDOW_TICKS, ..busy() }, false), GATHER);
 }
 
 #[test]
 fn they_stay_spread_if_no_node_will_have_them() {
     let steering = &mut FarSteering::default();
-    steering.handle_tally(busy());
+    steering.handle_tally(busy(), false);
     assert_eq!(next_change(steering, Tally { offer: None, ..fighting() }), None);
+}
+
+#[test]
+fn threads_that_vote_all_the_time_are_gathered_too() {
+    let steering = &mut FarSteering::default();
+    steering.handle_tally(busy(), false);
+    assert_eq!(next_change(steering, Tally { voted_chunks: 10_000, ..busy() }), None);
+    assert_eq!(next_change(steering, Tally { voted_chunks: 500_000, ..busy() }), Some((5, GATHER)));
+}
+
+#[test]
+fn no_table_spreads_vcpus_that_must_stay_gathered() {
+    assert_eq!(FarSteering::default().handle_tally(busy(), true), None);
 }

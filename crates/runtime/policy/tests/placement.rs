@@ -9,23 +9,20 @@ const CORES: usize = 3;
 fn gathers_after_a_stall(vcpus: u16, is_repairing: bool) -> bool {
     let (members, homes, stripes, inheritances, degraded, replicas, backups) = Default::default();
     let mut placer = Placer::default();
-    placer.learn_hosts(
-        &View {
-            id: ViewId(1),
-            shape: Shape::new(vcpus, 4096, 3, true),
-            hosts: vec![NODE; vcpus.into()],
-            devices: NODE,
-            resume: None,
-            members,
-            homes,
-            stripes,
-            inheritances,
-            degraded,
-            replicas,
-            backups,
-        },
-        false,
-    );
+    placer.learn_hosts(&View {
+        id: ViewId(1),
+        shape: Shape::new(vcpus, 4096, 3, true),
+        hosts: vec![NODE; vcpus.into()],
+        devices: NODE,
+        resume: None,
+        members,
+        homes,
+        stripes,
+        inheritances,
+        degraded,
+        replicas,
+        backups,
+    });
     let tally = Tally {
         elapsed: WINDOW_TICKS,
         longest_fight: GuestTime::TICKS_PER_SECOND,

@@ -148,3 +148,18 @@ fn gathered_vcpus_do_not_follow_room_while_a_failovers_pause_may_last() {
     let mut after = |windows| (0..windows).fold(None, |_, _| steering.handle_tally(gathered));
     assert_eq!([after(28), after(1)], [HUB, ROOMIER].map(Some));
 }
+
+#[test]
+fn a_stall_and_a_slow_exchange_keep_the_vcpus_gathered_whatever_they_use() {
+    let offer = Some(Offer { cores: 3, room_pages: 1000, node: NodeId(7) });
+    let calm = Tally { elapsed: WINDOW_TICKS, offer, ..Tally::default() };
+    let slow_exchange = Tally { has_exchange: true, is_link_slow: true, ..calm };
+    let steering = &mut Steering::default();
+    assert!(!steering.keeps_gathered(&slow_exchange));
+    steering.handle_tally(Tally { longest_fight: 5 * WINDOW_TICKS, ..calm });
+    let mut windows_kept = |tally: Tally| {
+        let is_kept = |_: &usize| steering.handle_tally(tally).is_some() && steering.keeps_gathered(&tally);
+        (0..1000).take_while(is_kept).count()
+    };
+    assert_eq!([calm, slow_exchange].map(&mut windows_kept), [99, 1000]);
+}

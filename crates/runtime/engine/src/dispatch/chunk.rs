@@ -151,9 +151,7 @@ impl Chunks<'_> {
                 self.install(&stale);
             }
         }
-        if !commits {
-            node.policy.placer.on_lost_chunk();
-        }
+        node.policy.placer.on_vote(commits);
         self.follow_with(if commits { sequel } else { Sequel::Chunk });
         commits && sequel == Sequel::Spin
     }
