@@ -11,7 +11,6 @@ use spanvm_board::{Config, DiskConfig};
 use spanvm_disk::Export;
 use spanvm_job::{INITRAMFS, JOB_COMMAND_LINE, Place, Request, SETUP_WORD, SHELL_COMMAND_LINE, Staged};
 use spanvm_membership::{View, numa_ranges};
-use spanvm_policy::LineUse;
 use spanvm_symbols::Sources;
 use spanvm_units::{MAX_RAM_BYTES, MAX_VCPUS, PAGE_BYTES, PageNumber};
 
@@ -213,12 +212,7 @@ impl Machine {
             ram: PageNumber(range.pages.start).address()..PageNumber(range.pages.end).address(),
         });
         let numa: Vec<_> = ranges.collect();
-        // Chunks would get only one home's cores for a table that lies there.
-        let interleaves =
-            LineUse::from_environment() == Ok(LineUse::Chunks) && self.initrd.as_deref() == Some(INITRAMFS);
-        let command_line =
-            [if interleaves { "spanvm.memory=interleaved " } else { "" }, &self.command_line].concat();
-        boot::prepare(&self.kernel, self.initrd.as_deref(), &command_line, &self.board, &numa)
+        boot::prepare(&self.kernel, self.initrd.as_deref(), &self.command_line, &self.board, &numa)
             .map_err(|reason| Error::Boot { kernel: self.kernel_path.clone(), reason })
     }
 }
