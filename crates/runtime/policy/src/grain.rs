@@ -64,15 +64,13 @@ pub enum Grain {
 pub enum LineUse {
     /// It does not.
     Never,
-    /// When its cache is too small.
-    #[default]
+    /// When its cache is too small. It then owns them.
     Adaptive,
     /// For three pages in four, and for the others unless they have been bought since they last changed hands. This is for tests.
     Eager,
     /// As `Adaptive`, but spread programs leave the lines at their homes, and use them in chunks that commit by value.
-    ///
-    /// It gives a table that fits in no node the cores of all. It is off because no assembler has yet finished sooner with it, and a
-    /// busy host slows it much. Turn it on for threads that only update one large table. See `journal/assemblers-on-chunks.md`.
+    /// That gives a table that fits in no node the cores of all.
+    #[default]
     Chunks,
     /// As `Eager`, in chunks. This is for tests.
     EagerChunks,
