@@ -145,12 +145,19 @@ void page_clear(void *page);
 #define HIGH 0xffffffc000000000ul
 extern u64 *kernel_table;
 void paging_init(void);
+void paging_map_memory(u64 address, u64 end, u64 permissions);
 void paging_switch(const u64 *table);
 u64 *table_create(void);
 void table_destroy(u64 *table);
 u64 *table_entry(u64 *table, u64 address, bool create);
 u64 entry_for(const void *page, u64 permissions);
 void *entry_page(u64 entry);
+
+// user_mode.c: for programs that take the key `user`.
+extern u64 user_offset;
+#define for_user(pointer) ((__typeof__(pointer))((u64)(pointer) + user_offset))
+void user_mode_setup(void);
+void user_call(void (*function)(void *), void *argument);
 
 // trap.c: a program sets the handlers that it needs. They run with interrupts off.
 struct handlers {

@@ -43,6 +43,14 @@ u64 *table_entry(u64 *table, u64 address, bool create)
     return walk(table, address, 0, create);
 }
 
+// Maps the physical addresses below `end` from `address` on, in the kernel's table.
+void paging_map_memory(u64 address, u64 end, u64 permissions)
+{
+    for (u64 at = 0; at < end; at += GIGAPAGE_BYTES)
+        *walk(kernel_table, address + at, GIGAPAGE_LEVEL, true) =
+            entry_for((void *)at, permissions | PTE_R | PTE_W | PTE_X);
+}
+
 void paging_init(void)
 {
     bool sv48 = option_in("sv48", machine.sv48, 0, machine.sv48);
@@ -50,9 +58,7 @@ void paging_init(void)
     require(sv48 || machine.ram_end <= ENTRIES / 2 * GIGAPAGE_BYTES, "too much memory for Sv39");
     kernel_table = page_alloc(0);
     // One page more than there is, so that a program can reach past the end of memory.
-    for (u64 at = 0; at < machine.ram_end + GIGAPAGE_BYTES; at += GIGAPAGE_BYTES)
-        *walk(kernel_table, at, GIGAPAGE_LEVEL, true) =
-            entry_for((void *)at, PTE_R | PTE_W | PTE_X);
+    paging_map_memory(0, machine.ram_end + GIGAPAGE_BYTES, 0);
 }
 
 void paging_switch(const u64 *table)

@@ -62,6 +62,14 @@ static enum ending handle_trap(struct process *process, u64 cause, u64 address)
     return KILLED;
 }
 
+// Runs in user mode until the next trap. Interrupts must be off.
+void run_user(struct context *context)
+{
+    csr_set(sstatus, SSTATUS_FS);
+    csr_clear(sstatus, SSTATUS_SPP | SSTATUS_SPIE);
+    run_context(context);
+}
+
 // Runs the process for at most one time slice.
 enum ending process_run(struct process *process, u64 slice_ticks)
 {
@@ -72,9 +80,7 @@ enum ending process_run(struct process *process, u64 slice_ticks)
 
     enum ending ending = RUNNING;
     while (ending == RUNNING) {
-        csr_set(sstatus, SSTATUS_FS);
-        csr_clear(sstatus, SSTATUS_SPP | SSTATUS_SPIE);
-        run_context(&process->context);
+        run_user(&process->context);
         ending = handle_trap(process, csr_read(scause), csr_read(stval));
     }
 

@@ -24,6 +24,7 @@ enum ending { RUNNING, EXITED, KILLED, YIELDED, PREEMPTED };
 
 struct process *process_create(void (*main)(u64), u64 argument);
 void *process_add_page(struct process *process, u64 address, u64 permissions);
+void run_user(struct context *context);
 enum ending process_run(struct process *process, u64 slice_ticks);
 void process_destroy(struct process *process);
 

@@ -25,6 +25,7 @@ typedef long i64;
 #define csr_clear(csr, bits) asm volatile("csrc " #csr ", %0" ::"r"((u64)(bits)) : "memory")
 
 enum { SSTATUS_SIE = 1 << 1, SSTATUS_SPIE = 1 << 5, SSTATUS_SPP = 1 << 8, SSTATUS_FS = 3 << 13 };
+enum { COUNTER_TIME = 1 << 1 };
 
 #define CAUSE_INTERRUPT (1ul << 63)
 enum { INTERRUPT_SOFTWARE = 1, INTERRUPT_TIMER = 5, INTERRUPT_EXTERNAL = 9 };

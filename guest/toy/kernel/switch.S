@@ -43,6 +43,11 @@ run_context:
         ld a0, 10 * 8(a0)
         sret
 
+        # Where a function returns to that user_call has called.
+        .globl user_return
+user_return:
+        ecall
+
         .balign 4
 user_vector:
         csrrw a0, sscratch, a0

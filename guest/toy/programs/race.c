@@ -14,7 +14,7 @@ enum access { LOAD = 'L', STORE = 'S', SWAP = 'X', FENCE = 'F' };
 struct step {
     enum access access;
     u32 variable, delay_ticks;
-    u64 loaded;
+    u64 loaded, stored;
 };
 
 static volatile u64 *variables[VARIABLES];
@@ -25,6 +25,7 @@ static void setup(void)
 {
     rounds = option("rounds", 4);
     require(machine.cpus <= MOST_CPUS, "values have room for %u vCPUs", MOST_CPUS);
+    user_mode_setup();
     u64 *shared = page_alloc(machine.nodes - 1);
     variables[0] = shared, variables[1] = shared + 1, variables[2] = shared + 100;
     for (u32 v = 3; v < VARIABLES; v++)
@@ -46,19 +47,25 @@ static struct step random_step(u64 round)
     };
 }
 
-static void take(struct step *step, u64 value)
+static void take(struct step *step)
 {
     for (u64 end = step->delay_ticks ? now() + step->delay_ticks : 0; end && now() < end;)
         pause();
-    volatile u64 *variable = variables[step->variable];
+    volatile u64 *variable = for_user(variables[step->variable]);
     if (step->access == LOAD)
         step->loaded = *variable;
     else if (step->access == STORE)
-        *variable = value;
+        *variable = step->stored;
     else if (step->access == SWAP)
-        step->loaded = atomic_swap(variable, value);
+        step->loaded = atomic_swap(variable, step->stored);
     else
         fence();
+}
+
+static void take_all(void *steps)
+{
+    for (u32 i = 0; i < STEPS; i++)
+        take((struct step *)steps + i);
 }
 
 static void describe(struct text *text, const struct step *step)
@@ -74,7 +81,7 @@ static void print_final(u64 round)
 {
     struct text text = {0};
     for (u32 v = 0; v < VARIABLES; v++)
-        describe(&text, &(struct step){LOAD, v, 0, *variables[v]});
+        describe(&text, &(struct step){LOAD, v, .loaded = *variables[v]});
     print("final %lx%s", round, text.bytes);
 }
 
@@ -84,11 +91,11 @@ static u64 run(u64 pass)
         struct step steps[STEPS];
         for (u32 i = 0; i < STEPS; i++) {
             steps[i] = random_step(round);
+            steps[i].stored = round << 12 | self->id << 4 | i;
             (void)*variables[random() % VARIABLES]; // Leaves copies that a store must invalidate.
         }
         barrier();
-        for (u32 i = 0; i < STEPS; i++)
-            take(&steps[i], round << 12 | self->id << 4 | i);
+        user_call(take_all, steps);
         struct text text = {0};
         for (u32 i = 0; i < STEPS; i++)
             describe(&text, &steps[i]);

@@ -60,6 +60,7 @@ static void setup(void)
     chosen_layout = option_choice("layout", layout_names, LAYOUTS + 1, LAYOUTS);
     reversed = option_in("reversed", 0, 0, 1);
     team_size = MIN(machine.cpus, (u32)option_in("team", MAX_THREADS, 1, MAX_THREADS));
+    user_mode_setup();
     tests_choose(team_size);
     tally_setup();
     if (option_in("hot", 0, 0, 1))
@@ -136,8 +137,8 @@ static void prepare_thread(const struct round *round, u32 run)
 
     struct worker *worker = PRIVATE(struct worker);
     for (u32 i = 0; operations[i].access != END; i++) {
-        u64 address = (u64)variable(round, run, operations[i].variable) + operations[i].offset;
-        worker->operands[run].address[i] = address;
+        u64 address = (u64)for_user(variable(round, run, operations[i].variable));
+        worker->operands[run].address[i] = address + operations[i].offset;
         worker->operands[run].value[i] = EVERY_BYTE(operations[i].number) ^ salt(round, run);
     }
     u32 *fresh = worker->code + run * MAX_CODE_WORDS;
@@ -148,7 +149,7 @@ static void prepare_thread(const struct round *round, u32 run)
 
 static void call_thread(u32 run, struct operands *operands)
 {
-    ((void (*)(struct operands *))PRIVATE(struct worker)->threads[run])(operands);
+    user_call((void (*)(void *))PRIVATE(struct worker)->threads[run], operands);
 }
 
 // A machine that translates code does so on first use, which must not be during the race.
@@ -156,7 +157,7 @@ static void rehearse(void)
 {
     asm volatile("fence.i" ::: "memory");
     for (u32 run = 0; run < RUNS; run++) {
-        u64 scratch = 0, address = (u64)&scratch;
+        u64 scratch = 0, address = (u64)for_user(&scratch);
         call_thread(run, &(struct operands){.address = {address, address, address}});
     }
 }

@@ -95,11 +95,20 @@ fn the_model_allows_what_x86_does_and_no_more() {
 }
 
 #[test]
+fn races_run_in_user_mode_too() {
+    let sandbox = Sandbox::new();
+    for program in ["litmus user=1 rounds=1 shape=SB", "race user=1", "race user=1 sv48=0"] {
+        passed(&run(&sandbox, &[PLIC], 4, program), program);
+    }
+}
+
+#[test]
 fn a_broken_rule_gets_the_verdict_wrong() {
     let sandbox = Sandbox::new();
     blank_disk(&sandbox);
     for (program, verdict) in [
         ("litmus shape=CoWW reversed=1", "WRONG litmus forbidden: CoWW"),
+        ("litmus shape=CoWW reversed=1 user=1", "WRONG litmus forbidden: CoWW"),
         ("shootdown method=none", "WRONG shootdown cpu="),
         ("interrupts method=vector queued=1", "WRONG interrupts cpu="),
         ("disk verify=1", "WRONG disk cpu="),
