@@ -6,6 +6,8 @@
 
 #include <string.h>
 
+enum { USUAL_TABLE_MIB = 32 };
+
 void *new_pages(size_t count) {
     int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE;
     void *pages = mmap(NULL, count * PAGE, PROT_READ | PROT_WRITE | PROT_EXEC, flags, -1, 0);
@@ -36,8 +38,8 @@ int main(int count, char **arguments) {
         run_upsets(atol(arguments[2]));
     else if (count == 3 && !strcmp(arguments[1], "calls"))
         run_calls(atol(arguments[2]));
-    else if (count == 3 && !strcmp(arguments[1], "table"))
-        run_table(atol(arguments[2]));
+    else if ((count == 3 || count == 4) && !strcmp(arguments[1], "table"))
+        run_table(atol(arguments[2]), count == 4 ? atol(arguments[3]) : USUAL_TABLE_MIB);
     else
-        errx(2, "usage: races litmus|upsets|calls|table ROUNDS");
+        errx(2, "usage: races litmus|upsets|calls ROUNDS, or races table ROUNDS [MIB]");
 }

@@ -27,7 +27,7 @@ void run_threads(size_t count, void *(*function)(void *number));
 void run_litmus(uint64_t rounds);
 void run_upsets(uint64_t rounds);
 void run_calls(uint64_t rounds);
-void run_table(uint64_t rounds);
+void run_table(uint64_t rounds, size_t mib);
 
 static inline uint64_t below(uint64_t *random, uint64_t bound) {
     *random = *random * 6364136223846793005ul + 1442695040888963407ul;

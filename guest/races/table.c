@@ -1,7 +1,7 @@
 // One large table of records that does not compress, used at random by threads that never read the clock.
 //
 // Each round draws its own mix of deeds, and how often they meet on a few hot records. Every deed either checks what it sees or
-// adds to a tally, and in the end the table must agree with the tallies.
+// adds to a tally, and in the end the table must agree with the tallies. SIGTERM makes the present round the last.
 
 #include "races.h"
 
@@ -11,7 +11,7 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
-enum { TABLE_PAGES = 8192, MOST_THREADS = 512, OWNERS = 8, STOCK = 3, ROUND_SECONDS = 3, HUGE_PAGE = 2 << 20 };
+enum { MOST_THREADS = 512, OWNERS = 8, STOCK = 3, ROUND_SECONDS = 3, HUGE_PAGE = 2 << 20 };
 enum { COLLAPSE = 25 };  // MADV_COLLAPSE
 enum { ROUND_TO_ZERO = 1, ROUND_UP = 3 };
 
@@ -30,7 +30,6 @@ typedef volatile struct {
     uint64_t copy, atomic, noise[4];
 } record;
 _Static_assert(sizeof(record) == 2 * LINE, "a record has two lines");
-enum { RECORDS = TABLE_PAGES * PAGE / sizeof(record) };
 
 static struct thread {
     _Alignas(PAGE) volatile int must_stop;
@@ -47,7 +46,8 @@ static struct {
 } plan;
 
 static record *table;
-static size_t thread_count;
+static size_t thread_count, record_count;
+static volatile sig_atomic_t is_told_to_end;
 static uint64_t seed;
 static pthread_barrier_t barrier;
 static __thread struct thread *self;
@@ -61,7 +61,7 @@ static uint64_t mix(uint64_t x) {
 // Counters start just below where they wrap.
 static uint32_t first_narrow(size_t key) { return (uint32_t[]){0, 0x7fffff00, 0xffffff00, 0x3fffff80}[key & 3]; }
 static uint64_t first_wide(size_t key) { return (uint64_t[]){0, 0x7fffffffffffff00, -256, 0xffffff00}[key >> 2 & 3]; }
-static record *partner(record *one) { return table + (one - table + RECORDS / 2 + 7) % RECORDS; }
+static record *partner(record *one) { return table + (one - table + record_count / 2 + 7) % record_count; }
 static int is_torn(record *it) { return it->sequence & 1 || it->straddling[0] != ~it->straddling[1]; }
 
 static void lock(record *it) {
@@ -90,8 +90,10 @@ static void on_signal(int) {
     if (!self)
         return;
     REQUIRE(self->begun - self->ended <= 1, "a signal saw %lu deeds begun and %lu ended", self->begun, self->ended);
-    ADD(table[mix(++self->signals) % RECORDS].atomic, 1), ADD(self->atomic, 1);
+    ADD(table[mix(++self->signals) % record_count].atomic, 1), ADD(self->atomic, 1);
 }
+
+static void on_termination(int) { is_told_to_end = 1; }
 
 static void transfer(record *from, record *to, uint64_t amount) {
     if (to <= from)
@@ -142,7 +144,7 @@ static void straddle(record *it, uint32_t value) {
 
 // Each pair of threads has records of its own, and flags on two pages.
 static void dekker(size_t number, uint64_t draw) {
-    size_t pair = number / 2, group = mix((draw >> 20) % plan.hot_records * MOST_THREADS + pair) % (RECORDS / MOST_THREADS);
+    size_t pair = number / 2, group = mix((draw >> 20) % plan.hot_records * MOST_THREADS + pair) % (record_count / MOST_THREADS);
     record *it = table + group * MOST_THREADS + pair;
     volatile uint32_t *flags[] = {&it->wants[0], &partner(it)->wants[1]};
     *flags[number & 1] = 1;
@@ -150,7 +152,7 @@ static void dekker(size_t number, uint64_t draw) {
     if (!*flags[~number & 1]) {
         REQUIRE(!it->inside++, "both threads are inside");
         if (draw & 64)
-            (void)table[mix(draw) % RECORDS].balance;
+            (void)table[mix(draw) % record_count].balance;
         it->inside--;
     }
     *flags[number & 1] = 0;
@@ -160,7 +162,7 @@ static void fork_and_scribble(uint64_t draw) {
     int status;
     pid_t child = fork();
     for (size_t i = 0; !child && i < 64; i++) {
-        record *it = table + mix(i) % RECORDS;
+        record *it = table + mix(i) % record_count;
         REQUIRE(it->lock || !is_torn(it), "a child sees a torn record that is not locked");
         it->balance = draw;
     }
@@ -203,12 +205,12 @@ static void upset(record *it, uint64_t draw) {
 }
 
 static void act(size_t number, uint64_t draw) {
-    size_t key = ((draw >> 40) % plan.hot_one_in ? draw >> 8 : mix((draw >> 20) % plan.hot_records)) % RECORDS;
+    size_t key = ((draw >> 40) % plan.hot_one_in ? draw >> 8 : mix((draw >> 20) % plan.hot_records)) % record_count;
     record *it = table + key;
     struct thread *neighbour = threads + (number + 1) % thread_count;
     uint64_t seen;
     switch (draw % DEEDS) {
-    case TRANSFER: transfer(it, table + mix(draw) % RECORDS, draw); break;
+    case TRANSFER: transfer(it, table + mix(draw) % record_count, draw); break;
     case COUNT_NARROW: count_narrow(it); break;
     case COUNT_WIDE: lock(it), it->wide += 3, unlock(it), self->wide += 3; break;
     case BORROW: borrow(it); break;
@@ -251,7 +253,7 @@ static void *work(void *argument) {
     long rounding = number & 1 ? ROUND_UP : ROUND_TO_ZERO, rounding_now;
     threads[number].id = gettid();
     self = threads + number;
-    MUST(!pipe(self->pipe) && (self->own = calloc(RECORDS, 1)));
+    MUST(!pipe(self->pipe) && (self->own = calloc(record_count, 1)));
     __asm__ volatile("fsrm %0" : : "r"(rounding));
     for (; pthread_barrier_wait(&barrier), !plan.is_over; pthread_barrier_wait(&barrier)) {
         double deeds = self->deeds;
@@ -288,7 +290,7 @@ static void check_tallies(void) {
             balance -= it->ledger[i];
         REQUIRE(it->deeds > 0, "thread %td has done nothing", it - threads);
     }
-    for (size_t key = 0; key < RECORDS; key++) {
+    for (size_t key = 0; key < record_count; key++) {
         record *it = table + key;
         narrow -= it->narrow - first_narrow(key), wide -= it->wide - first_wide(key), halves -= it->halves;
         atomic -= it->atomic - mix(~key), balance -= it->balance - mix(key);
@@ -301,13 +303,14 @@ static void check_tallies(void) {
             wide, halves, atomic, balance);
 }
 
-void run_table(uint64_t rounds) {
+void run_table(uint64_t rounds, size_t mib) {
     pthread_t handles[MOST_THREADS];
     sigset_t signals;
-    seed = mix(now());
+    MUST(!sigaction(SIGTERM, &(struct sigaction){.sa_handler = on_termination, .sa_flags = SA_RESTART}, NULL));
+    seed = mix(now()), record_count = (mib << 20) / sizeof(record);
     thread_count = sysconf(_SC_NPROCESSORS_ONLN) < MOST_THREADS ? sysconf(_SC_NPROCESSORS_ONLN) : MOST_THREADS;
-    table = new_pages(TABLE_PAGES);
-    for (size_t key = 0; key < RECORDS; key++) {
+    table = new_pages((mib << 20) / PAGE);
+    for (size_t key = 0; key < record_count; key++) {
         record *it = table + key;
         it->narrow = first_narrow(key), it->wide = first_wide(key), it->stock = STOCK;
         it->balance = mix(key), it->atomic = mix(~key);
@@ -321,7 +324,7 @@ void run_table(uint64_t rounds) {
     for (size_t number = 0; number < thread_count; number++)
         MUST(!pthread_create(handles + number, NULL, work, (void *)number));
     sigfillset(&signals), pthread_sigmask(SIG_BLOCK, &signals, NULL);
-    for (uint64_t round = 0; round < rounds; round++) {
+    for (uint64_t round = 0; round < rounds && !(round && is_told_to_end); round++) {
         draw_plan(round);
         for (size_t number = 0; number < thread_count; number++)
             threads[number].must_stop = 0;

@@ -19,7 +19,7 @@ const CORES_PER_JOB: usize = 6;
 /// Runs guests on real nodes, injects faults, and exits 0 only if every promise in docs/promises.md held.
 #[derive(Parser)]
 struct Arguments {
-    /// The scenarios to run [default: all but steered-counter, which needs a quiet host]
+    /// The scenarios to run [default: all but steered-counter and the far ones, which need a quiet host]
     #[arg(value_parser = scenario)]
     scenarios: Vec<Scenario>,
     /// Chooses the faults, their victims and their moments [default: random]

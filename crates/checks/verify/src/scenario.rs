@@ -116,6 +116,10 @@ const HOT_LITMUS: Workload = Toy("test=litmus rounds=4 hot=1 team=2 placement=ne
 const LINE_LITMUS: Workload = Toy("test=litmus rounds=1 placement=far");
 /// Pairs race between nodes in translated code, which finds lines by itself.
 const HOT_LINE_LITMUS: Workload = Toy("test=litmus rounds=4 hot=1 team=2 placement=far flavour=fenced");
+/// Only user mode runs in chunks.
+const USER_LITMUS: Workload = Toy("test=litmus rounds=1 placement=far user=1");
+/// It does not compress, and is larger than a node.
+const FAR_TABLE: Workload = FarLinux(128);
 const COUNTER: Workload = Toy("test=counter rounds=500 spin=1");
 const SHOOTDOWN: Workload = Toy("test=shootdown rounds=4");
 const HOT_PAGE: Workload = Toy("test=counter rounds=20000 method=atomic");
@@ -233,6 +237,20 @@ pub const SCENARIOS: &[Scenario] = {
         ]),
         scenario("steered-counter", SkewedLinux(33_000), CAPPED_LINUX, Listed(&[Kill, LongPause, Isolate]))
             .reaching(&["in_chunks", "stale_chunks", "gatherings"]),
+        scenario(
+            "far-hub",
+            FAR_TABLE,
+            Shape { lines: Some("chunks"), ..LINUX_WITH_HUB },
+            Against("hub", &[Bounce, Silence]),
+        )
+        .reaching(&["hub", "in_chunks", "stale_chunks", "fence_messages"]),
+        scenario(
+            "far-suspend",
+            FAR_TABLE,
+            Shape { node_memory: "96M", ..CAPPED_LINUX },
+            Aimed(&[(Suspend, Target::Any), (Kill, DEVICES), (Drain, Target::Any)]),
+        )
+        .reaching(&["in_chunks", "stale_chunks", "fence_messages"]),
         scenario(
             "chunk-counter",
             SkewedLinux(4096),
@@ -453,6 +471,10 @@ pub const SCENARIOS: &[Scenario] = {
             .reaching(LINES_GATHERED),
         scenario("spread-line-shootdown", SHOOTDOWN, spread(by_lines(OVERCOMMITTED)), Listed(&[Kill, Drain]))
             .reaching(LINES_FOUGHT_OVER),
+        scenario("user-litmus", USER_LITMUS, spread(in_chunks(PAIRS)), Listed(&[Kill, LongPause]))
+            .reaching(&["chunks", "stale_chunks"]),
+        scenario("user-race", Toy("test=race user=1"), spread(in_chunks(STRIPED)), Mixed(2))
+            .reaching(&["chunks", "stale_chunks"]),
         scenario("race", RACE, STRIPED, Mixed(4)),
         scenario("memory", MEMORY, STRIPED, Mixed(4)),
         scenario("counter", Toy("test=counter rounds=50"), MIRRORED, Mixed(4)),

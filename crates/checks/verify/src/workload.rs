@@ -36,8 +36,8 @@ forget
     )
 }
 
-/// Runs its arguments while it reads a file from the root disk itself, again and again.
-const BESIDE_READER: &str = r#"
+/// Reads a file from the root disk itself, again and again, until the script ends.
+const START_READER: &str = r#"
 sync
 right=$(md5sum <reads)
 while found=$(dd if=reads iflag=direct bs=1M status=none | md5sum); do
@@ -45,7 +45,6 @@ while found=$(dd if=reads iflag=direct bs=1M status=none | md5sum); do
     sleep .3
 done &
 trap 'kill -TERM -1' EXIT
-"$@"
 "#;
 
 /// Runs its arguments once 1 GiB is filled, beside a loop on each vCPU that never sleeps.
@@ -118,6 +117,20 @@ $@ && touch enough && wait $!
     )
 }
 
+/// Runs its arguments beside `races table`, whose tallies are checked at the end, and beside the reader.
+fn beside_table(mib: u32) -> String {
+    format!(
+        r#"
+./races table 1000000 {mib} &
+table=$!
+head -c 1M /dev/urandom >reads
+{START_READER}
+$@ && kill $table || exit
+wait $table || {{ echo "WRONG races ended with $?"; exit 1; }}
+"#
+    )
+}
+
 /// A guest and its program.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Workload {
@@ -137,6 +150,8 @@ pub enum Workload {
     SkewedLinux(u32),
     /// The witness, beside `guest/races` with these arguments.
     RacingLinux(&'static str),
+    /// The witness, beside `races table` on so many MiB, and a reader of the root disk.
+    FarLinux(u32),
     /// The witness, beside `guest/ballast` and a busy loop for each vCPU.
     BusyLinux,
     /// The witness, beside a reader of the root disk.
@@ -195,8 +210,9 @@ impl Workload {
             Self::CountingLinux => Some((guests.join("kmers"), beside_checked_counter(10_000, 2))),
             Self::SkewedLinux(lines) => Some((guests.join("kmers"), beside_skewed_counter(lines))),
             Self::RacingLinux(arguments) => Some((guests.join("races"), beside_races(arguments))),
+            Self::FarLinux(mib) => Some((guests.join("races"), beside_table(mib))),
             Self::BusyLinux => Some((guests.join("ballast"), BESIDE_BUSY_LOOPS.into())),
-            Self::ReadingLinux => Some((READS_FILE.into(), BESIDE_READER.into())),
+            Self::ReadingLinux => Some((READS_FILE.into(), format!(r#"{START_READER}"$@""#))),
             Self::Job => Some((READS_FILE.into(), with_results())),
         }
     }
