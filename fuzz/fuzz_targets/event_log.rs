@@ -48,6 +48,7 @@ fn status() -> GuestStatus {
     let (view, epoch) = (ViewId(2), Epoch(7));
     GuestStatus {
         has_unspent_snapshot: false,
+        durability: None,
         suspension: Default::default(),
         spent_through: None,
         client: None,

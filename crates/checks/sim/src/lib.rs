@@ -161,6 +161,12 @@ pub struct Coverage {
     pub replays: u64,
     /// Recoveries that were rightly refused.
     pub refused_recoveries: u64,
+    /// Durable marks that did without a late log.
+    pub spared_marks: u64,
+    /// Logs that were dropped, and begun anew.
+    pub mended_logs: u64,
+    /// Resumes in which the node with the devices had no good replica.
+    pub resumes_without_own_copy: u64,
     /// Bytes of input that were confirmed.
     pub confirmed_input: u64,
     /// Writes that reached the guest's disk.
@@ -266,6 +272,9 @@ impl std::ops::AddAssign for Coverage {
         self.torn_folders += other.torn_folders;
         self.replays += other.replays;
         self.refused_recoveries += other.refused_recoveries;
+        self.spared_marks += other.spared_marks;
+        self.mended_logs += other.mended_logs;
+        self.resumes_without_own_copy += other.resumes_without_own_copy;
         self.confirmed_input += other.confirmed_input;
         self.disk_writes += other.disk_writes;
         self.most_log_bytes = self.most_log_bytes.max(other.most_log_bytes);

@@ -72,11 +72,13 @@ pub enum Faults {
     Power,
     /// The same, amid the faults of `survivable`.
     PowerAndAll,
+    /// The same, while the disks under some logs hang or fail.
+    PowerAndBadLogs,
 }
 
 impl Faults {
     pub(crate) fn keeps_logs(self) -> bool {
-        matches!(self, Self::Power | Self::PowerAndAll)
+        matches!(self, Self::Power | Self::PowerAndAll | Self::PowerAndBadLogs)
     }
 
     pub(crate) fn stops_all_nodes(self) -> bool {
@@ -212,7 +214,7 @@ impl Scenario {
             Faults::Network => (rng.random_range(1..=6), rng.random(), 1),
             Faults::SecondParity => (rng.random_range(3..=8), true, rng.random_range(2..=8)),
             Faults::Promised => (rng.random_range(4..=8), true, rng.random_range(2..=6)),
-            Faults::Suspensions | Faults::Power | Faults::PowerAndAll => {
+            Faults::Suspensions | Faults::Power | Faults::PowerAndAll | Faults::PowerAndBadLogs => {
                 (rng.random_range(3..=8), true, rng.random_range(2..=8))
             }
             Faults::Pairs => (Pair::of(seed).nodes, true, 4),

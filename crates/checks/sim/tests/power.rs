@@ -43,6 +43,12 @@ fn logs_hold_through_failovers_joins_and_drains() {
 }
 
 #[test]
+fn output_goes_on_without_one_bad_log_and_never_without_two() {
+    let coverage = exchange(0..48, Faults::PowerAndBadLogs, Frames::Plenty);
+    assert!(coverage.spared_marks > 50 && coverage.mended_logs > 5 && coverage.resumes_without_own_copy > 0);
+}
+
+#[test]
 fn logs_carry_the_writes_of_chunks() {
     let mut switches: Switches = "gathering".parse().unwrap();
     switches.lines = "eager-chunks".parse::<LineUse>().unwrap();
@@ -69,12 +75,27 @@ fn planted_bugs_are_caught() {
         ("half-summed-row", page),
         ("replayed-void-batch", page),
     ] {
-        let is_caught = (0..200).any(|seed: u64| {
-            let mut sim = std::process::Command::new(env!("CARGO_BIN_EXE_spanvm-sim"));
-            sim.env("SPANVM_PLANT", bug).args("--faults power-and-all --work exchanging --seed".split(' '));
-            let report = String::from_utf8(sim.arg(seed.to_string()).output().unwrap().stdout).unwrap();
-            report.lines().any(|line| line.contains("WRONG") && signs.iter().any(|sign| line.contains(sign)))
-        });
-        assert!(is_caught, "{bug} has escaped");
+        assert_caught(bug, "power-and-all", signs);
     }
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "only a debug build has planted bugs")]
+fn planted_bugs_beside_bad_logs_are_caught() {
+    assert_caught("unconfirmed-input", "power-and-all", &["asked for again"]);
+    for bug in
+        ["spared-in-repair", "spared-log-decides", "dropped-log-freed", "restore-point-beside-late-log"]
+    {
+        assert_caught(bug, "power-and-bad-logs", &["behind the mark", "there is no recovery"]);
+    }
+}
+
+fn assert_caught(bug: &str, faults: &str, signs: &[&str]) {
+    let first = (0..200).find(|seed: &u64| {
+        let mut sim = std::process::Command::new(env!("CARGO_BIN_EXE_spanvm-sim"));
+        sim.env("SPANVM_PLANT", bug).args(["--faults", faults, "--work", "exchanging", "--seed"]);
+        let report = String::from_utf8(sim.arg(seed.to_string()).output().unwrap().stdout).unwrap();
+        report.lines().any(|line| line.contains("WRONG") && signs.iter().any(|sign| line.contains(sign)))
+    });
+    println!("{bug}: seed {}", first.unwrap_or_else(|| panic!("{bug} has escaped")));
 }

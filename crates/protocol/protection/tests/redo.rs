@@ -175,9 +175,9 @@ impl Cluster {
                     encoder.encode(&record, folder.values_mut().next_back().unwrap());
                 }
                 Io::Sync => writer.handle_synced(),
-                Io::FreeBefore(first) => folder.retain(|&segment, _| segment >= first),
             }
         }
+        folder.retain(|&segment, _| segment >= writer.first_needed());
         self.pass_news(index);
     }
 
@@ -279,6 +279,30 @@ fn logs_that_are_all_older_than_the_output_are_refused() {
     let (old, shown) = (Cluster::after(20).folders(), Cluster::after(21).last_commit());
     assert_eq!(recover(&old, shown), Err(Unrecoverable::Stale(shown)));
     assert_eq!(recover(&Cluster::after(0).folders(), Point::default()), Err(Unrecoverable::NoCommit));
+}
+
+#[test]
+fn mark_does_without_a_log_only_once_every_other_has_spared_it() {
+    let mut cluster = Cluster::after(20);
+    let (before, writer) = (cluster.last_commit(), &mut cluster.nodes[1].writer);
+    writer.handle_failure();
+    let mut news = writer.take_news();
+    let (unaware, delayed) = news.pop().unwrap();
+    news.into_iter().for_each(|(to, news)| cluster.nodes[to.0 as usize - 1].writer.handle_news(id(1), news));
+    (0..3).for_each(|_| cluster.run_epoch());
+    assert!(cluster.nodes.iter().all(|node| node.writer.mark() == before));
+
+    cluster.nodes[unaware.0 as usize - 1].writer.handle_news(id(1), delayed);
+    cluster.run_epoch();
+    assert!(cluster.nodes.iter().all(|node| node.writer.mark() == cluster.last_commit()));
+    let recovery = recover(&cluster.folders(), Point::default()).unwrap();
+    assert_eq!((recovery.point, recovery.lost), (cluster.last_commit(), Some(id(1))));
+    assert!(cluster.nodes[1].folder.is_empty(), "the dropped log keeps its room");
+
+    cluster.nodes[1].writer.handle_mended();
+    (0..5).for_each(|_| cluster.run_epoch());
+    assert!(cluster.nodes.iter().all(|node| node.writer.durability().late.is_empty()));
+    cluster.check_replays();
 }
 
 #[test]

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use spanvm_board::{ClientId, Config};
-use spanvm_disk::{CopyPart, Extent, Holdings, Piece, RunId, Seal, ShareReport};
+use spanvm_disk::redo::Origin;
+use spanvm_disk::{CopyPart, Extent, Holdings, Piece, RedoReport, RunId, Seal, ShareReport};
 use spanvm_membership::View;
 use spanvm_profile::Profile;
 use spanvm_units::{NodeId, ViewId};
@@ -83,6 +84,13 @@ pub enum Request {
     GoOnAlone { run: RunId, warrant: spanvm_membership::Warrant },
     /// Which runs does your folder hold something of? The reply is [`Reply::Stored`].
     Stored,
+    /// What does your folder hold of a run's redo log? The reply is [`Reply::Log`], after any number of [`Reply::Working`].
+    /// If the answer `is_final`, a node that has a part in the guest refuses, since its log may grow.
+    Log { run: RunId, is_final: bool },
+    /// As `LoadShare`, from the redo log.
+    Replay(Box<Replay>),
+    /// Frees the room of an ended run's redo log, and keeps its disks.
+    DiscardLog(RunId),
 }
 
 /// What a node answers.
@@ -112,6 +120,21 @@ pub enum Reply {
     CopyPart(CopyPart),
     /// See [`Request::Stored`].
     Stored(Vec<spanvm_disk::Stored>),
+    /// See [`Request::Log`].
+    Log(Box<RedoReport>),
+}
+
+/// One node's part in a recovery from redo logs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Replay {
+    /// The guest.
+    pub run: RunId,
+    /// The view that stands for a suspension at the commit.
+    pub held: Arc<View>,
+    /// What to replay.
+    pub origin: Origin,
+    /// The copy of the disks to go on with, if that view counts on one here.
+    pub copy: Option<Seal>,
 }
 
 /// A guest that is about to boot, less the contents of its memory and its disks.

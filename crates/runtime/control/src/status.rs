@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use spanvm_board::ClientId;
+use spanvm_disk::redo::Durability;
 use spanvm_disk::{FlushNumber, Health, RunId};
 use spanvm_membership::{Member, Replica, Shape, Suspension, View, hub_of};
 use spanvm_profile::Readings;
@@ -130,6 +131,8 @@ pub struct GuestStatus {
     pub has_unspent_snapshot: bool,
     /// Whose the streams are, if this member runs the devices.
     pub client: Option<ClientId>,
+    /// How its redo logs are, if it keeps any. In a session, what follows rests on no later mark.
+    pub durability: Option<Durability>,
 }
 
 /// Work that was undone, and done again.

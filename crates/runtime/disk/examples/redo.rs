@@ -47,7 +47,7 @@ fn main() -> Result<()> {
 fn measure(name: &str, folder: &Path, writes_per_epoch: usize, write: Store) -> Result<()> {
     let (folder, view) = (tempfile::tempdir_in(folder)?, view()?);
     let (folder, ios) = (folder.path(), log_of(&view, writes_per_epoch, write)?);
-    let mut appender = RedoAppender::new(RedoFiles::of(folder, RUN)?)?;
+    let mut appender = RedoAppender::new(folder, RUN, || false);
     let appending = time(|| Ok(ios.iter().try_for_each(|io| appender.perform(io))?))?;
     let bytes: usize =
         ios.iter().map(|io| if let Io::Append(record) = io { record.bytes() } else { 0 }).sum();
@@ -56,10 +56,10 @@ fn measure(name: &str, folder: &Path, writes_per_epoch: usize, write: Store) -> 
     fs::read_dir(run)?.try_for_each(|entry| drop_from_cache(&entry?.path()))?;
     let replaying = time(|| {
         let files = RedoFiles::of(folder, RUN)?;
-        let origin = files.survey()?.origin(Point { view: view.id, epoch: Epoch(EPOCHS) });
+        let origin = files.survey(|| ())?.origin(Point { view: view.id, epoch: Epoch(EPOCHS) });
         let mut replay = Replay::new(ME, origin.ok_or("the last commit is lost")?, SHARDS, &pool()?);
         while let Some(link) = replay.next_segment() {
-            replay.handle_segment(files.read(link.segment)?)?;
+            replay.handle_segment(files.read(link.segment, || ())?)?;
         }
         Ok(replay)
     })?;

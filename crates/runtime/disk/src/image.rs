@@ -132,6 +132,35 @@ impl Image {
         self.sums.sync(stamp)
     }
 
+    /// Durably gives their checksums to the blocks that the last change has left in any state that its intent allows.
+    pub fn settle(&mut self) -> io::Result<()> {
+        let intent = self.sums.read_intent();
+        for Range { start: mut from, end } in intent.ranges() {
+            while let Some(start) = self.next_data_in(from..end.min(self.bytes), &intent)? {
+                from = end.min(self.bytes).min(start + CHUNK_BYTES);
+                let mut chunk = vec![0; (from - start) as usize];
+                let matches = self.read_and_compare(start, &mut chunk)?;
+                for ((offset, block), matches) in
+                    (start..).step_by(BLOCK).zip(chunk.chunks_mut(BLOCK)).zip(matches)
+                {
+                    if !matches && intent.settle(offset, block, self.sums.digest()) {
+                        self.write_blocks(&(offset..offset + block.len() as u64), block)?;
+                    }
+                }
+            }
+        }
+        // The header then ends the intent, so the table must not come after it.
+        self.files().into_iter().try_for_each(PacedFile::sync)?;
+        self.sync(Stamp::default())
+    }
+
+    /// Skips the holes of a range that may be gigabytes long.
+    fn next_data_in(&self, range: Range<u64>, intent: &Intent) -> io::Result<Option<u64>> {
+        let is_written = intent.has_block_at(range.start) || range.is_empty();
+        let start = if is_written { Some(range.start) } else { self.next_data(range.start)? };
+        Ok(start.filter(|start| range.contains(start)))
+    }
+
     pub fn sums(&self) -> &Checksums {
         &self.sums
     }

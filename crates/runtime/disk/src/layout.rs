@@ -7,7 +7,7 @@
 //! disks/run-RUN/copy-BORN-NODE/seal.json      there only while the copy is complete
 //! disks/run-RUN/stamp.json                    how far the copies had got, once they are discarded
 //! disks/run-RUN/share                         the node's share of a snapshot; see `share`
-//! disks/run-RUN/redo-SEGMENT                  the node's redo log; see `redo`
+//! disks/run-RUN/redo-SEGMENT                  the node's redo log; see `redo_files`
 //! disks/run-RUN/spent.json                    the view of the last snapshot that the guest has left behind
 //! ```
 //!

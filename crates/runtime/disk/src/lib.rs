@@ -35,7 +35,7 @@ mod primary;
 mod proof;
 mod pulse;
 mod recovery;
-mod redo;
+mod redo_files;
 mod replication;
 mod rescue;
 mod salvage;
@@ -58,13 +58,15 @@ pub use layout::survive_file_size_limit;
 pub use message::Message;
 pub use proof::Evidence;
 pub use recovery::{Recovered, discard, find_run, recover, recover_from};
-pub use redo::{RedoAppender, RedoFiles};
+pub use redo_files::{RedoAppender, RedoFiles, RedoReport, remove_redo_log};
 pub use replication::{Health, Outside, Replication};
 pub use rescue::{CopyPart, RemovedCopy, Rescue};
 pub use salvage::{Sink, Source, Unchecked};
 pub use share::{
-    Manifest, ShareReader, ShareReport, ShareWriter, adopt_copy, free_spent_share, note_spent, spend_share,
+    Manifest, ShareReader, ShareReport, ShareWriter, adopt_copy, free_spent_share, note_spent, settle_copy,
+    spend_share,
 };
+pub use spanvm_protection::redo;
 pub use sparse::{Extent, Extents};
 pub use stamp::{FlushNumber, Stamp};
 pub use storage::{Damage, Edit, Seal, Span, Storage, ViewRecord};

@@ -30,6 +30,9 @@ const PIECE_BYTES: u64 = 256 << 10;
 const MAX_BATCH_PIECES: usize = 128;
 const BRISK: Duration = Duration::from_millis(250);
 const GROWTH_BYTES: u64 = 64 << 10;
+pub(crate) const BEGIN_WRITE_BACK: u32 = libc::SYNC_FILE_RANGE_WRITE;
+pub(crate) const AWAIT_WRITE_BACK: u32 =
+    libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
 
 /// Every error names the file.
 #[derive(Debug)]
@@ -274,13 +277,10 @@ impl PacedFile {
     /// Leaves the last few pieces to the sync, so that a small flush is one call.
     fn write_back(&self, mut pieces: &[u64]) -> io::Result<()> {
         const SMALLEST_BATCH: usize = 2;
-        let wait = libc::SYNC_FILE_RANGE_WAIT_BEFORE
-            | libc::SYNC_FILE_RANGE_WRITE
-            | libc::SYNC_FILE_RANGE_WAIT_AFTER;
         let mut size = SMALLEST_BATCH;
         while pieces.len() > SMALLEST_BATCH {
             let (batch, began) = (&pieces[..size.min(pieces.len())], Instant::now());
-            for flags in [libc::SYNC_FILE_RANGE_WRITE, wait] {
+            for flags in [BEGIN_WRITE_BACK, AWAIT_WRITE_BACK] {
                 batch.iter().try_for_each(|&piece| self.sync_piece(piece, flags))?;
             }
             pieces = &pieces[batch.len()..];
@@ -290,16 +290,19 @@ impl PacedFile {
         Ok(())
     }
 
-    #[allow(unsafe_code, reason = "rustix lacks this call")]
     fn sync_piece(&self, piece: u64, flags: u32) -> io::Result<()> {
-        let (offset, bytes) = ((piece * PIECE_BYTES) as i64, PIECE_BYTES as i64);
-        // SAFETY: the call takes no pointer, and `self.file` keeps the descriptor open.
-        let failed = unsafe { libc::sync_file_range(self.file.as_raw_fd(), offset, bytes, flags) } != 0;
-        match io::Error::last_os_error() {
-            error if failed && error.kind() != io::ErrorKind::Unsupported => return Err(error),
-            _ => self.pulse.beat(),
-        }
-        Ok(())
+        write_back(&self.file, piece * PIECE_BYTES, PIECE_BYTES, flags).inspect(|()| self.pulse.beat())
+    }
+}
+
+/// Sends a part of a file to its disk, where the host can. That makes nothing durable, but an error is that of a sync.
+#[allow(unsafe_code, reason = "rustix lacks this call")]
+pub(crate) fn write_back(file: &File, offset: u64, bytes: u64, flags: u32) -> io::Result<()> {
+    // SAFETY: the call takes no pointer, and `file` keeps the descriptor open.
+    let failed = unsafe { libc::sync_file_range(file.as_raw_fd(), offset as i64, bytes as i64, flags) } != 0;
+    match io::Error::last_os_error() {
+        error if failed && error.kind() != io::ErrorKind::Unsupported => Err(error),
+        _ => Ok(()),
     }
 }
 

@@ -112,6 +112,14 @@ fn lacks_nothing_confirmed(copy: &SealedCopy, candidates: &[&SealedCopy], furthe
 }
 
 impl Holdings {
+    /// The positions of the copies that a guest may go on with from its redo logs, which have shown that it got no further.
+    pub fn current_copies(&self) -> Vec<usize> {
+        let mut ranking = self.ranking();
+        let candidates = Vec::from_iter(ranking.iter().map(|&at| &self.copies[at]));
+        ranking.retain(|&at| lacks_nothing_confirmed(&self.copies[at], &candidates, self.furthest.synced));
+        ranking
+    }
+
     /// The copy that goes with the share which `writer` made when its copy had got as far as `synced`.
     ///
     /// It may have got further, by a flush or by a change that the share holds too. Any other change spends the share.

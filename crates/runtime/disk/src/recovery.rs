@@ -83,12 +83,13 @@ pub fn recover_from<'a>(
     Err(first_failure.expect("a copy was tried"))
 }
 
-/// Removes a run's copies and its share from a folder, once its disk has been exported or is not wanted.
+/// Removes a run's copies, its share and its redo log from a folder, once its disk has been exported or is not wanted.
 ///
 /// The records and the last stamp stay, which are tiny: without them a stale copy elsewhere, or a backup, would pass for good.
 pub fn discard(folder: &Path, run: RunId) -> Result<(), Error> {
     let remove = |copy: &PathBuf| layout::remove_copy(copy, &Pulse::new()).map_err(Error::on("remove", copy));
     crate::share::remove_share(folder, run).map_err(Error::on("remove a share from", folder))?;
+    crate::remove_redo_log(folder, run)?;
     let furthest = Holdings::of(folder, run)?.furthest;
     layout::copies(folder, run)?.iter().try_for_each(remove)?;
     // It comes last and may fail, since a full disk must still be freed.

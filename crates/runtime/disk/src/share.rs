@@ -21,7 +21,7 @@ use crate::image::Image;
 use crate::layout::{self, if_present};
 use crate::paced_file::Access;
 use crate::pulse::Pulse;
-use crate::{Error, FlushNumber, Holdings, RunId, Seal};
+use crate::{Error, FlushNumber, Holdings, RedoFiles, RunId, Seal};
 
 const DRAFT: &str = "share.draft";
 const CURRENT: &str = "share";
@@ -60,6 +60,8 @@ pub struct ShareReport {
     pub spent_through: ViewId,
     /// The newest view that the folder has on record.
     pub last_view: ViewId,
+    /// Whether it has a redo log, which stands for a share.
+    pub has_log: bool,
 }
 
 /// A share that is being written. If it is dropped unfinished, nothing is left of it.
@@ -99,6 +101,7 @@ impl ShareReport {
             fault,
             spent_through: layout::load(&path(folder, run, NOTE)).ok().flatten().unwrap_or_default(),
             last_view: newest.map(|view| view.id).unwrap_or_default(),
+            has_log: RedoFiles::of(folder, run).is_ok_and(|files| !files.is_empty()),
         }
     }
 }
@@ -275,6 +278,17 @@ pub fn adopt_copy(folder: &Path, seal: &Seal, me: NodeId) -> Result<(), Error> {
         seal.store(&layout::seal_path(&new))
     };
     link().map_err(|error: io::Error| error.downcast().unwrap_or_else(Error::on("use", &old)))
+}
+
+/// Readies a copy for [`adopt_copy`] whose keeper may have lost power in the middle of a change. The guest makes that change again.
+pub fn settle_copy(folder: &Path, seal: &Seal) -> Result<(), Error> {
+    let path = layout::copy_path(folder, seal);
+    let mut disks = seal.catalog.disks.iter().enumerate();
+    disks
+        .try_for_each(|(disk, spec)| {
+            Image::open(&path, disk, spec.bytes, Access::Write, &Pulse::new())?.settle()
+        })
+        .map_err(|error| error.downcast().unwrap_or_else(Error::on("use", &path)))
 }
 
 pub(crate) fn remove_share(folder: &Path, run: RunId) -> io::Result<()> {

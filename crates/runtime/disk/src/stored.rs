@@ -12,7 +12,7 @@ use crate::{Error, RunId, ShareReport, layout};
 pub struct Stored {
     /// Which it is.
     pub run: RunId,
-    /// Whether the folder has a share of a snapshot that is not known to be stale.
+    /// Whether the folder has a share of a snapshot that is not known to be stale, or a redo log.
     pub has_share: bool,
     /// If it has a copy of the disks, the client's [note](crate::Catalog::origin) in that.
     pub origin: Option<String>,
@@ -24,9 +24,11 @@ impl Stored {
         let catalogs = layout::sealed_copies(folder)?.into_iter().map(|(_, seal)| seal.catalog);
         let mut origins = BTreeMap::from_iter(catalogs.map(|catalog| (catalog.run, catalog.origin)));
         let look = |run| {
-            let ShareReport { manifest, fault, is_spent, spent_through, .. } = ShareReport::of(folder, run);
-            let has_share =
-                fault.is_some() || manifest.is_some_and(|it| !is_spent && it.view.id > spent_through);
+            let ShareReport { manifest, fault, is_spent, spent_through, has_log, .. } =
+                ShareReport::of(folder, run);
+            let has_share = has_log
+                || fault.is_some()
+                || manifest.is_some_and(|it| !is_spent && it.view.id > spent_through);
             Self { run, has_share, origin: origins.remove(&run) }
         };
         Ok(layout::runs(folder)?

@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use spanvm_disk::{
-    Catalog, DiskSpec, Edit, Error, Extent, Folder, Import, RunId, Span, Stamp, Storage, Unchecked, recover,
+    Catalog, DiskSpec, Edit, Error, Extent, Folder, Holdings, Import, RunId, Span, Stamp, Storage, Unchecked,
+    recover, settle_copy,
 };
 use spanvm_units::NodeId;
 use tempfile::{TempDir, tempdir};
@@ -118,6 +119,25 @@ fn loss_of_power_at_any_step_leaves_each_sector_old_or_new_and_none_damaged() {
             for (index, sector) in replica.recover_with(&left).unwrap().chunks(SECTOR).enumerate() {
                 assert!(steps.iter().any(|[data, _]| data[index * SECTOR..].starts_with(sector)));
             }
+        }
+    }
+}
+
+#[test]
+fn copy_that_is_settled_after_a_loss_of_power_can_be_read_and_changed_again() {
+    let mut replica = Replica::new(4);
+    let seal = Holdings::of(replica.root.path(), RunId(7)).unwrap().copies.remove(0).seal;
+    for round in 0..150 {
+        let steps = replica.change()[round % 3].clone();
+        let left = replica.mixture(&steps);
+        replica.paths().iter().zip(left).for_each(|(path, content)| fs::write(path, content).unwrap());
+        settle_copy(replica.root.path(), &seal).unwrap();
+        replica.folder = Folder::new(replica.root.path(), NodeId(1));
+        assert!(replica.folder.open_import().unwrap());
+        let mut disk = vec![0; SECTORS * SECTOR];
+        replica.folder.read(0, 0, &mut disk).unwrap();
+        for (index, sector) in disk.chunks(SECTOR).enumerate() {
+            assert!(steps.iter().any(|[data, _]| data[index * SECTOR..].starts_with(sector)));
         }
     }
 }

@@ -17,6 +17,7 @@ const STATE_BYTES: usize = 100_000;
 struct Log {
     writer: Writer,
     appender: RedoAppender,
+    folder: PathBuf,
 }
 
 /// Its one member has no slab, so a lap ends with every fifth commit.
@@ -37,11 +38,11 @@ fn segments(folder: &Path) -> Vec<PathBuf> {
 /// The epoch that the folder goes on from, once its replay has been checked.
 fn replayed_epoch(folder: &Path) -> u64 {
     let files = RedoFiles::of(folder, RUN).unwrap();
-    let mut recovery = Recovery::choose(&[files.survey().unwrap()], Point::default()).unwrap();
+    let mut recovery = Recovery::choose(&[files.survey(|| ()).unwrap()], Point::default()).unwrap();
     let mut replay =
         Replay::new(ME, recovery.origins.remove(0).1, 1, &Arc::new(Pool::new(64, None).unwrap()));
     while let Some(link) = replay.next_segment() {
-        replay.handle_segment(files.read(link.segment).unwrap()).unwrap();
+        replay.handle_segment(files.read(link.segment, || ()).unwrap()).unwrap();
     }
     assert!(replay.finish(&recovery.held).state == [vec![recovery.point.epoch.0 as u8; STATE_BYTES]]);
     recovery.point.epoch.0
@@ -58,7 +59,7 @@ impl Log {
         let files = RedoFiles::of(folder, RUN).unwrap();
         let mut writer = Writer::new(ME, tuning, files.unused_segment(), None);
         writer.enter_view(&view(), 1);
-        Self { writer, appender: RedoAppender::new(files).unwrap() }
+        Self { writer, appender: RedoAppender::new(folder, RUN, || false), folder: folder.into() }
     }
 
     fn commit(&mut self, epoch: u64) -> Result<(), spanvm_disk::Error> {
@@ -69,7 +70,7 @@ impl Log {
                 self.writer.handle_synced();
             }
         }
-        Ok(())
+        RedoFiles::of(&self.folder, RUN)?.remove_before(self.writer.first_needed())
     }
 }
 

@@ -63,6 +63,8 @@ struct State {
     committed: Mark,
     /// The marks of later cuts, each with the first epoch that had it, while they wait for the redo log.
     undurable: VecDeque<(Epoch, Mark)>,
+    /// Until the view has a durable mark, the input that had been taken when it began.
+    first_input: Option<[u64; StreamId::COUNT]>,
     at_cut: Mark,
     gate: Gate,
     /// Since when the gate has been closed.
@@ -91,6 +93,7 @@ impl Devices {
             released,
             committed,
             undurable,
+            first_input: awaits_log.then_some(at_cut.input),
             at_cut,
             gate,
             closed_at,
@@ -219,15 +222,16 @@ impl Devices {
         state.pressure.on_commit(epoch, node.now());
         if node.is_protected() && (node.cx.redo.is_none() || planted("unsynced-output")) {
             state.committed = state.at_cut.clone();
-            state.undurable.clear();
+            (state.undurable, state.first_input) = Default::default();
             self.release(node, state, wiring);
         }
     }
 
     /// Has what the epoch that was just cut has for the world wait for the redo log, and says whether that is anything.
     pub fn await_log(&mut self, epoch: Epoch) -> bool {
-        let State { undurable, committed, at_cut, .. } = self.state.get_mut();
-        let is_new = at_cut != undurable.back().map_or(&*committed, |(_, mark)| mark);
+        let State { undurable, committed, at_cut, first_input, .. } = self.state.get_mut();
+        let last = undurable.back().map(|(_, mark)| mark).or(first_input.is_none().then_some(committed));
+        let is_new = last != Some(at_cut);
         if is_new {
             undurable.push_back((epoch, at_cut.clone()));
         }
@@ -240,7 +244,17 @@ impl Devices {
         while let Some((_, mark)) = state.undurable.pop_front_if(|(first, _)| *first <= epoch) {
             state.committed = mark;
         }
+        if let Some(input) = state.first_input.take() {
+            // The last view may have confirmed it, so it passes even a gate that is closed.
+            state.released.input = if planted("unconfirmed-input") { state.released.input } else { input };
+            node.cx.host.wake_clients();
+        }
         self.release(node, state, wiring);
+    }
+
+    /// Whether that has yet to happen.
+    pub fn awaits_first_mark(&self) -> bool {
+        self.state.lock().first_input.is_some()
     }
 
     /// The log has said whether output may leave.

@@ -156,8 +156,7 @@ pub trait Host: Send + Sync {
 
     /// The node's redo log, if it keeps one. Every node must give the same answer.
     ///
-    /// With logs, a guest outlives a loss of power on all nodes. Only the simulator keeps them, until real nodes can resume
-    /// from one and give up a bad disk's: see `journal/redo-log.md`.
+    /// With logs, a guest outlives a loss of power on all nodes.
     fn redo_log(&self) -> Option<std::sync::Arc<crate::RedoLog>> {
         None
     }

@@ -7,34 +7,63 @@
 
 use std::time::Duration;
 
-use spanvm_protection::redo::{Io, Writer};
+use spanvm_protection::redo::{Durability, Io, SegmentId, Writer};
 use spanvm_sync::Mutex;
 use spanvm_units::Lane;
 
 use crate::Host;
 use crate::wire::Envelope;
 
-/// A node's redo log.
-pub struct RedoLog(Mutex<Writer>);
+/// A node's redo log. Its methods are those of its [`Writer`].
+pub struct RedoLog {
+    writer: Mutex<Writer>,
+    wake: Box<dyn Fn() + Send + Sync>,
+}
 
 impl RedoLog {
-    /// The host gives it to an engine with [`Host::redo_log`].
-    pub fn new(writer: Writer) -> Self {
-        Self(Mutex::leaf(writer))
+    /// The host gives it to an engine with [`Host::redo_log`]. It calls `wake`, which must not block, when it has something for the disk.
+    pub fn new(writer: Writer, wake: impl Fn() + Send + Sync + 'static) -> Self {
+        Self { writer: Mutex::leaf(writer), wake: Box::new(wake) }
     }
 
-    /// The next thing for the disk to do. After a sync, call [`Engine::handle_log_synced`](crate::Engine::handle_log_synced).
+    /// The next thing for the disk to do. Tell the engine of [a sync](crate::Engine::handle_log_synced), and of
+    /// [a failure](crate::Engine::handle_log_failure).
     pub fn poll_io(&self, now: Duration) -> Option<Io> {
-        self.0.lock().poll_io(now)
+        self.writer.lock().poll_io(now)
     }
 
-    /// Whether every commit that it could be replayed to would survive a loss of power.
-    pub fn is_synced(&self) -> bool {
-        self.0.lock().is_synced()
+    /// Whether the log has been dropped, and the disk has yet to let go of it.
+    pub fn awaits_mending(&self) -> bool {
+        self.writer.lock().awaits_mending()
+    }
+
+    /// It has, and can take a new one.
+    pub fn handle_mended(&self) {
+        self.writer.lock().handle_mended();
+    }
+
+    /// The segments before this one may be removed.
+    pub fn first_needed(&self) -> SegmentId {
+        self.writer.lock().first_needed()
+    }
+
+    /// The durable mark, and the members whose logs are late.
+    pub fn durability(&self) -> Durability {
+        self.writer.lock().durability()
+    }
+
+    /// Whether it could stand for this node's share of a held view, unless a sync has yet to decide that.
+    pub fn has_saved_share(&self) -> Option<bool> {
+        self.writer.lock().has_saved_share()
     }
 
     pub(crate) fn with<R>(&self, act: impl FnOnce(&mut Writer) -> R) -> R {
-        act(&mut self.0.lock())
+        let mut writer = self.writer.lock();
+        let (had_io, result) = (writer.has_io(), act(&mut writer));
+        if !had_io && writer.has_io() {
+            (self.wake)();
+        }
+        result
     }
 
     /// As `with`, and then sends what the log has for other members.

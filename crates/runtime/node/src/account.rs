@@ -5,6 +5,7 @@ use std::fs;
 use spanvm_control::{GuestState, GuestStatus, Rollback, Roster, Usage};
 use spanvm_disk::{Health, RunId};
 use spanvm_membership::State;
+use spanvm_units::NodeId;
 
 use crate::guest::Guest;
 use crate::spending;
@@ -16,6 +17,7 @@ pub(crate) fn status(run: RunId, guest: &Guest) -> Option<GuestStatus> {
     let mut membership = status.membership;
     let spent_through = spending::spent_through(&membership);
     let has_unspent_snapshot = membership.last_snapshot.as_ref().is_some_and(|it| !it.is_given_up);
+    let knows_client = !guest.awaits_first_mark();
     let board =
         guest.with_board(view.id, |board, released| (board.halt(released).is_some(), released.client));
     let has_halted = board.is_some_and(|(has_halted, _)| has_halted);
@@ -41,6 +43,7 @@ pub(crate) fn status(run: RunId, guest: &Guest) -> Option<GuestStatus> {
     if let Health::Degraded(why) = &disks {
         membership.history.push(format!("disk trouble: {why}"));
     }
+    let durability = guest.durability();
     let mut roster = Roster::from(&*view);
     if membership.view == view.id {
         roster.replicas = membership.replicas;
@@ -64,14 +67,28 @@ pub(crate) fn status(run: RunId, guest: &Guest) -> Option<GuestStatus> {
             epoch: last.epoch,
             work_lost: last.work_lost,
         }),
-        detail: membership.advice,
+        detail: membership.advice.or_else(|| advice_on_logs(&durability.as_ref()?.late)),
         disks,
         confirmed: guest.disks().confirmed(),
         suspension: membership.suspension,
         spent_through,
         has_unspent_snapshot,
-        client: board.map(|(_, client)| client),
+        client: board.map(|(_, client)| client).filter(|_| knows_client),
+        durability,
     })
+}
+
+fn advice_on_logs(late: &[NodeId]) -> Option<String> {
+    let nodes = Vec::from_iter(late.iter().map(NodeId::to_string)).join(" and node ");
+    match late {
+        [] => None,
+        [_] => Some(format!(
+            "The redo log of node {nodes} is behind, since its disk is full, failing or hung. A power cut would need every other node's folder."
+        )),
+        _ => Some(format!(
+            "Output waits, since the redo logs of node {nodes} are behind. Their disks are full, failing or hung."
+        )),
+    }
 }
 
 pub(crate) fn usage(guest: Option<&Guest>, build: &str) -> Usage {

@@ -101,7 +101,7 @@ pub(crate) fn watch_for_mending(node: &Node) {
 }
 
 /// A disk that has been good for as long as any rest has made up for its past.
-fn next_rest(last: Duration, good_for: Duration) -> Duration {
+pub(crate) fn next_rest(last: Duration, good_for: Duration) -> Duration {
     if good_for >= LONGEST_REST { FIRST_REST } else { (2 * last).clamp(FIRST_REST, LONGEST_REST) }
 }
 
@@ -131,7 +131,7 @@ fn is_fit(node: &Node, guest: &Guest) -> bool {
     guest.disks().is_answering() && has_room() && probe(&node.folder().0.join("probe")).is_ok()
 }
 
-fn probe(path: &Path) -> io::Result<()> {
+pub(crate) fn probe(path: &Path) -> io::Result<()> {
     let mut file = File::create(path)?;
     fs::remove_file(path)?;
     file.write_all(&vec![1; PROBE_BYTES])?;

@@ -3,7 +3,7 @@
 //! A `process` starts as an idle `node`. It comes by a `guest` when a client's `requests` lead to `loading` one,
 //! or when its `lookout` finds one to join. The `workers` then run the guest, and on the node with the devices a
 //! `session` joins it to its client. `suspending` saves the node's share of the guest, and `resuming` is the third way to
-//! come by one. Each life of the process leaves the next a `heritage`, and each process leaves its `past` in the folder.
+//! come by one, from that share or by `replaying` the log that `redo` keeps. Each life of the process leaves the next a `heritage`, and each process leaves its `past` in the folder.
 
 mod account;
 mod audit;
@@ -19,7 +19,9 @@ mod lookout;
 mod node;
 mod past;
 mod process;
+mod redo;
 mod relay;
+mod replaying;
 mod requests;
 mod resuming;
 mod sampler;

@@ -139,7 +139,8 @@ impl Node {
 
     /// Starts the guest that the node is reserved for.
     pub fn start_guest(&self, run: RunId, origin: Origin, settings: GuestSettings) {
-        if std::mem::replace(&mut self.state.lock().settings, settings) != settings {
+        let proposed = std::mem::replace(&mut self.state.lock().settings, settings);
+        if (GuestSettings { is_durable: settings.is_durable, ..proposed }) != settings {
             tracing::warn!(
                 "this node takes the guest's settings in place of its environment's: {settings:?}"
             );
@@ -148,7 +149,10 @@ impl Node {
         let (folder, is_pinned) = (self.folder().0, !self.options.cores.is_empty());
         let me = if let Origin::Join(contacts) = &origin { self.among(contacts) } else { self.me };
         let spill_room = self.options.spill_room(self.place.clone(), me.budget_pages);
-        match Guest::start(Setup { me, transport, folder, routes, is_pinned, settings, spill_room }, origin) {
+        match Guest::start(
+            Setup { me, run, transport, folder, routes, is_pinned, settings, spill_room },
+            origin,
+        ) {
             Ok(guest) => self.state.lock().phase = Phase::Guest(run, guest),
             Err(error) => self.part(Parting::Failed(NodeError::Host("make room for the guest", error))),
         }

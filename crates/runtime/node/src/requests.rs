@@ -12,12 +12,13 @@ use std::time::Duration;
 use rustix::net::sockopt;
 use spanvm_control::wire::{self, WireError};
 use spanvm_control::{LONGEST_PROFILE, Reply, Request};
-use spanvm_disk::{Holdings, RunId, Seal, ShareReport, Source};
+use spanvm_disk::{Holdings, RedoReport, RunId, Seal, ShareReport, Source};
 use spanvm_membership::SuspensionStep;
 use spanvm_transport::ClientStream;
 
 use crate::guest::Guest;
 use crate::node::{Node, Parting};
+use crate::resuming::Saved;
 use crate::session::Caller;
 use crate::visit::Visit;
 use crate::{loading, relay, resuming, session};
@@ -104,6 +105,8 @@ fn answer_all(node: &Node, mut client: ClientStream) -> Result<(), WireError> {
                 sent?;
                 continue;
             }
+            Request::DiscardLog(run) if guest_of(node, run).is_ok() => refusal("the guest has not ended"),
+            Request::DiscardLog(run) => reply(spanvm_disk::remove_redo_log(&node.folder().0, run)),
             Request::Profile { run, duration } => guest_of(node, run).map_or_else(Reply::Refused, |guest| {
                 Reply::Profile(Box::new(guest.profile(duration.min(LONGEST_PROFILE))))
             }),
@@ -114,7 +117,19 @@ fn answer_all(node: &Node, mut client: ClientStream) -> Result<(), WireError> {
                 spanvm_disk::Stored::all_in(&node.folder().0).map_or_else(refusal, Reply::Stored)
             }
             Request::Share(run) => Reply::Share(ShareReport::of(&node.folder().0, run)),
-            Request::LoadShare { run, view } => return resuming::serve(node, &mut client, run, view),
+            Request::LoadShare { run, view } => {
+                return resuming::serve(node, &mut client, run, &Saved::Share(view));
+            }
+            Request::Replay(replay) => {
+                return resuming::serve(node, &mut client, replay.run, &Saved::Log(replay));
+            }
+            Request::Log { run, is_final: true } if guest_of(node, run).is_ok() => {
+                refusal("it still has a part in the guest")
+            }
+            Request::Log { run, .. } => {
+                RedoReport::of(&node.folder().0, run, resuming::show_progress(&mut client))
+                    .map_or_else(refusal, |report| Reply::Log(Box::new(report)))
+            }
             Request::Leave { run, snapshot, last_view } => match guest_of(node, run) {
                 Ok(guest) if resuming::has_gone_on(&guest, snapshot, last_view) => {
                     refusal("the guest has gone on from that snapshot")

@@ -160,7 +160,7 @@ impl Session<'_> {
         let mut sent = Sent { output: wanted, progress: None, next_fs_request: 0, halt: false };
         let (mut changes, mut next_heartbeat, mut was_stalled) = (0, Instant::now(), false);
         let is_open = || !self.closed.load(Ordering::Relaxed) && !is_superseded();
-        let mut may_release = false;
+        let (mut may_release, mut told_mark) = (false, None);
         while is_open() {
             let Some((mut news, spends)) = self.exchange_with_board(&mut sent) else { break };
             if !may_release && spends {
@@ -173,9 +173,12 @@ impl Session<'_> {
             }
             // The client learns that the guest runs again before it sees any new work, and why a disk has failed.
             let needs_reason = matches!(news[..], [Downstream::Halted(Halt::DiskFailed)]);
-            if Instant::now() >= next_heartbeat || (was_stalled && !news.is_empty()) || needs_reason {
+            // It also notes a durable mark before it passes on what rests on that.
+            let is_due = was_stalled || self.guest.durability().map(|it| it.mark) != told_mark;
+            if Instant::now() >= next_heartbeat || (is_due && !news.is_empty()) || needs_reason {
                 let Some(status) = account::status(run, self.guest) else { break };
                 was_stalled = matches!(status.state, GuestState::Frozen | GuestState::Recovering);
+                told_mark = status.durability.as_ref().map(|it| it.mark);
                 news.insert(0, Downstream::Status(Box::new(status)));
                 next_heartbeat = Instant::now() + HEARTBEAT;
             }
@@ -195,7 +198,9 @@ impl Session<'_> {
     fn await_streams(&self, run: RunId, writer: &mut ClientWriter) -> Result<bool, WireError> {
         let (mut changes, mut next_heartbeat) = (0, Instant::now());
         while !self.closed.load(Ordering::Relaxed) {
+            let is_early = self.guest.awaits_first_mark();
             match self.guest.with_board(self.view, |board, released| (released.client, board.mark().client)) {
+                Some(_) if is_early => {}
                 Some((owner, _)) if owner == self.client => return Ok(true),
                 Some((_, claimant)) if claimant == self.client => {}
                 Some(_) => return wire::send(writer, &Downstream::Displaced).map(|()| false),

@@ -1,14 +1,16 @@
 //! A node's part in a suspension: it saves its share of every held view, and tells the log how that went.
 //!
+//! A redo log is such a share already, once it is synced.
+//!
 //! Nobody outside has to stay for this. The guest ends up in a whole snapshot, or runs on.
 
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError, SyncSender};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use spanvm_disk::{Holdings, Manifest, RunId, SealedCopy, ShareWriter};
-use spanvm_engine::ViewEnded;
+use spanvm_engine::{RedoLog, ViewEnded};
 use spanvm_membership::{Suspension, SuspensionStep, View};
 use spanvm_transport::VERSION;
 use spanvm_units::ViewId;
@@ -30,6 +32,8 @@ enum SaveError {
     ViewEnded(#[from] ViewEnded),
     #[error("its disk does not answer")]
     Stalled,
+    #[error("its redo log, or another member's, has been dropped")]
+    NoLog,
 }
 
 /// Runs for as long as the node has its guest.
@@ -55,21 +59,36 @@ pub(crate) fn watch(node: &Arc<Node>) {
 }
 
 fn attempt(node: &Arc<Node>, run: RunId, guest: &Arc<Guest>, view: &Arc<View>) -> SuspensionStep {
-    let (pulse, beats) = mpsc::sync_channel(1);
-    let work = (node.clone(), guest.clone(), view.clone());
-    let saving = thread::spawn(move || save(&work.0, run, &work.1, work.2, &pulse));
-    let saved = loop {
-        match beats.recv_timeout(TIMEOUT) {
-            Ok(()) => {}
-            Err(RecvTimeoutError::Timeout) => break Err(SaveError::Stalled),
-            Err(RecvTimeoutError::Disconnected) => break saving.join().expect("a panic ends the process"),
-        }
-    };
-    match saved {
+    match guest.redo_log().map_or_else(|| await_share(node, run, guest, view), await_sync) {
         Ok(()) => SuspensionStep::Saved(node.me.id),
         Err(error) => {
             tracing::error!("cannot save this node's share of view {}: {error}", view.id);
             SuspensionStep::Failed(node.me.id)
+        }
+    }
+}
+
+fn await_sync(log: &RedoLog) -> Result<(), SaveError> {
+    let began = Instant::now();
+    loop {
+        match log.has_saved_share() {
+            Some(true) => return Ok(()),
+            Some(false) => return Err(SaveError::NoLog),
+            None if began.elapsed() > TIMEOUT => return Err(SaveError::Stalled),
+            None => thread::sleep(INTERVAL),
+        }
+    }
+}
+
+fn await_share(node: &Arc<Node>, run: RunId, guest: &Arc<Guest>, view: &Arc<View>) -> Result<(), SaveError> {
+    let (pulse, beats) = mpsc::sync_channel(1);
+    let work = (node.clone(), guest.clone(), view.clone());
+    let saving = thread::spawn(move || save(&work.0, run, &work.1, work.2, &pulse));
+    loop {
+        match beats.recv_timeout(TIMEOUT) {
+            Ok(()) => {}
+            Err(RecvTimeoutError::Timeout) => return Err(SaveError::Stalled),
+            Err(RecvTimeoutError::Disconnected) => return saving.join().expect("a panic ends the process"),
         }
     }
 }

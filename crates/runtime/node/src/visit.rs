@@ -62,13 +62,15 @@ impl Visit<'_> {
     fn tell(&self, writer: &mut ClientWriter) -> Result<(), WireError> {
         let (switch, guest) = (&self.node.switch, self.guest);
         let port = switch.plug_in_visitor(self.mac);
-        let (mut changes, mut next_heartbeat) = (0, Instant::now());
+        let (mut changes, mut next_heartbeat, mut told_mark) = (0, Instant::now(), None);
         while let Some(frames) =
             guest.with_board(self.view, |board, released| switch.take_frames(board, released, &port))
         {
-            // The status comes first, so that the visitor notes that the snapshot is spent before it sees anything.
-            if Instant::now() >= next_heartbeat {
+            // The status comes first, so that the visitor notes that the snapshot is spent, and the durable mark, before it sees anything.
+            let has_new_mark = !frames.is_empty() && guest.durability().map(|it| it.mark) != told_mark;
+            if Instant::now() >= next_heartbeat || has_new_mark {
                 let Some(status) = account::status(self.run, guest) else { break };
+                told_mark = status.durability.as_ref().map(|it| it.mark);
                 wire::send(writer, &Downstream::Status(Box::new(status)))?;
                 next_heartbeat = Instant::now() + HEARTBEAT;
             }

@@ -1,6 +1,6 @@
 //! The flags that say how many losses a guest should survive.
 
-use clap::{Args, value_parser};
+use clap::{Args, ValueEnum, value_parser};
 use spanvm_client::{Parities, Protection};
 
 #[derive(Args, Clone, Copy, Debug)]
@@ -17,6 +17,18 @@ pub struct Survival {
     /// Let output leave although one more loss would take the state behind it
     #[arg(long, conflicts_with = "no_protect")]
     unprotected_output: bool,
+    // With `always`, a power cut of all nodes costs seconds of work. It is hidden and off until the logs' format is fixed for later
+    // releases, and `make promises` has cut real power under it. Turn it on to test that: see `journal/redo-log.md`.
+    /// Whether the nodes keep a log from which the guest resumes after all have lost power
+    #[arg(long, value_enum, default_value_t, hide = true)]
+    durable: Durable,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, ValueEnum)]
+enum Durable {
+    Always,
+    #[default]
+    Never,
 }
 
 /// A number of seconds, or none for `never`.
@@ -25,7 +37,7 @@ struct Patience(Option<u32>);
 
 impl Survival {
     pub fn protection(self) -> Protection {
-        let Self { second_parity, one_parity, evict_after, unprotected_output } = self;
+        let Self { second_parity, one_parity, evict_after, unprotected_output, durable } = self;
         let parities = match (second_parity, one_parity) {
             (true, _) => Parities::Two,
             (_, true) => Parities::One,
@@ -35,6 +47,7 @@ impl Survival {
             parities,
             evict_after_s: evict_after.and_then(|patience| patience.0),
             unprotected_output,
+            is_durable: durable == Durable::Always,
         }
     }
 }

@@ -144,6 +144,7 @@ pub(crate) fn conclude(state: &StateFolder, run: &Run) -> Result<(), Error> {
 /// They are kept if they hold results, or if one was `unread` when the disk was written back.
 fn free_replicas(state: &StateFolder, run: &Run, unread: Option<NodeId>) -> Result<(), Error> {
     state.enter_stage(Stage::Ended)?;
+    replicas::discard_logs(state, run);
     if !run.is_kept() {
         list::unregister(run);
     }

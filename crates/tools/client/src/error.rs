@@ -249,6 +249,10 @@ pub enum Error {
         "another build of spanvm made the snapshot, in a format that this one does not know: resume with that one"
     )]
     SnapshotOfAnotherBuild,
+    #[error("the guest cannot go on from its redo logs until the right folders are back, and they are left as they are: {}", .0.join("; "))]
+    Logs(Vec<String>),
+    #[error("only a protected guest can keep redo logs: run it on three nodes or more")]
+    NotDurable,
 
     #[error("a guest without protection cannot change its nodes: run it on three or more")]
     FixedMembers,

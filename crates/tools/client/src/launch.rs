@@ -73,6 +73,10 @@ impl Launch {
                 "with one parity, a node's death holds output back while a link carries up to {most}: {seconds} s or more at {LINK_GBIT_S} Gbit/s"
             ));
         }
+        if self.protection.is_durable {
+            crate::redo::announce(&plan.view);
+            recruits[0].settings.is_durable = true;
+        }
         Ok(Loaded(recruits))
     }
 

@@ -51,6 +51,7 @@ mod reach;
 mod read_ahead;
 mod recover;
 mod recruit;
+mod redo;
 mod remains;
 mod replicas;
 mod report;

@@ -136,11 +136,15 @@ pub fn plan(
     let spill_bytes = after_loss.map(|loss| loss.free_disk_bytes).or(start.map(|start| start.on_disk_bytes));
     let spill_bytes = spill_bytes.unwrap_or(0);
     let fullest = start.into_iter().chain(after_loss.map(|loss| loss.fullest));
+    let held_bytes = fullest.clone().map(|node| node.guest_bytes + node.parity_bytes).max();
     let snapshot_bytes = fullest
         .map(|node| node.guest_bytes + node.parity_bytes + node.parity_log_bytes / LOG_PAGES_PER_PARITY_PAGE)
         .chain(aftermath.map(|it| bytes(it.suspended_pages).saturating_sub(spill_bytes)))
         .max();
-    let storage = Storage::of(files, spill_bytes, snapshot_bytes.unwrap_or(0))?;
+    let storage = match held_bytes.filter(|_| options.protection.is_durable).map(crate::redo::log_bytes) {
+        Some(redo_log_bytes) => Storage::with_redo_log(files, spill_bytes, redo_log_bytes)?,
+        None => Storage::of(files, spill_bytes, snapshot_bytes.unwrap_or(0))?,
+    };
     Ok(Forecast {
         fits_protected_in_ram: start.is_some_and(|start| start.protected && start.on_disk_bytes == 0),
         fits_on_disk: storage.fits(),

@@ -19,6 +19,8 @@ pub struct Protection {
     pub evict_after_s: Option<u32>,
     /// Whether output may leave although one more loss would take the state behind it.
     pub unprotected_output: bool,
+    /// Whether the nodes keep redo logs, from which the guest resumes after all have lost power.
+    pub is_durable: bool,
 }
 
 /// How many parities a guest has.
@@ -41,8 +43,11 @@ impl Protection {
         node_disk: Option<Size>,
         headroom: impl Fn(&View) -> Headroom,
     ) -> Result<View, Error> {
-        let (Self { parities, evict_after_s, unprotected_output }, disk_pages) =
+        let (Self { parities, evict_after_s, unprotected_output, is_durable }, disk_pages) =
             (self, node_disk.map(Size::pages));
+        if is_durable && !shape.protect {
+            return Err(Error::NotDurable);
+        }
         let lay_out = |(second_parity, shape): (Option<Medium>, Shape)| {
             let tolerance =
                 Tolerance { second_parity, evict_after_s, unprotected_output, ..Tolerance::ONE_LOSS };

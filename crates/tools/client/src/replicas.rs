@@ -15,6 +15,7 @@ use spanvm_transport::Keys;
 
 use crate::evidence::{Leniency, explain, hear_client, hear_the_rest};
 use crate::fanout::fan_out;
+use crate::redo::Shown;
 use crate::state::{Run, Stage};
 use crate::{Error, StateFolder, load_keys, say};
 
@@ -84,6 +85,20 @@ pub(crate) fn discard(state: &StateFolder, run: &Run) {
     }
     if let Ok(keys) = load_keys(&run.keys) {
         let discard = |address| Connection::open(address, &keys, PATIENCE)?.order(&Request::Discard(run.id));
+        fan_out(remote_nodes(state, run), discard);
+    }
+}
+
+/// Frees the room of a run's redo logs, if it has kept any, and leaves its replicas.
+pub(crate) fn discard_logs(state: &StateFolder, run: &Run) {
+    if !Shown::exists(state) {
+        return;
+    }
+    own_folders(state, run)
+        .for_each(|folder| spanvm_disk::remove_redo_log(&folder, run.id).unwrap_or_else(say));
+    if let Ok(keys) = load_keys(&run.keys) {
+        let discard =
+            |address| Connection::open(address, &keys, PATIENCE)?.order(&Request::DiscardLog(run.id));
         fan_out(remote_nodes(state, run), discard);
     }
 }

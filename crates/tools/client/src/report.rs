@@ -413,6 +413,7 @@ impl Survey {
         let mut report = Report {
             protected: status.protected && stall.is_none(),
             survives: if stall.is_none() { status.survives } else { status.survives.min(1) },
+            durable: status.durability.is_some(),
             repair: Repair::of(readings),
             epoch: status.epoch,
             checkpoint_age_seconds: readings.checkpoint_age.map(|age| age.as_secs_f64()),
@@ -498,6 +499,7 @@ mod tests {
                 suspension: Default::default(),
                 spent_through: None,
                 has_unspent_snapshot: false,
+                durability: None,
                 confirmed: Default::default(),
                 client: None,
             };

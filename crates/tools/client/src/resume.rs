@@ -123,6 +123,7 @@ fn restore(state: &StateFolder, run: &Run, nodes: &mut LocalNodes, snapshot: &Sn
     if !suspend::free_nodes(state, run, nodes, Some(snapshot))? {
         return Err(Error::ResumedElsewhere);
     }
+    let snapshot = &snapshot.once_nodes_have_left(state, run)?;
     let (keys, shares) = (load_keys(&run.keys)?, start_nodes(run, nodes, snapshot)?);
     let mut held = View { id: snapshot.last_view, ..View::clone(&snapshot.held) };
     let (mut recruits, mut useless) = (Vec::new(), Vec::new());

@@ -8,8 +8,7 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
-use spanvm_control::{CallError, Request};
-use spanvm_membership::view_after_suspension;
+use spanvm_control::CallError;
 use spanvm_transport::Keys;
 use spanvm_units::NodeId;
 
@@ -33,7 +32,7 @@ pub(crate) fn load_shares(
     let (sender, news) = mpsc::channel();
     for &(writer, address) in &shares {
         let (run, keys, sender) = (run.clone(), keys.clone(), sender.clone());
-        let request = Request::LoadShare { run: run.id, view: snapshot.held.id };
+        let request = snapshot.request_for(run.id, writer);
         // A node that is ready too late is dropped with its message, which frees it.
         thread::spawn(move || {
             let load = |mut it: Recruit| it.order_watching(&request, || drop(sender.send(None))).map(|()| it);
@@ -49,9 +48,7 @@ pub(crate) fn load_shares(
         }
         wait.explain(format_args!("for the node at {address} to read its share; Ctrl-C changes nothing"));
         let ready = outcomes.values().filter(|it| Result::is_ok(it)).count();
-        if silence.read() > PATIENCE
-            && ready + 1 == snapshot.held.members.len()
-            && view_after_suspension(snapshot.held.clone(), Some(writer)).is_some()
+        if silence.read() > PATIENCE && ready + 1 == snapshot.held.members.len() && snapshot.can_spare(writer)
         {
             let reason = CallError::Refused("its disk does not answer".into());
             outcomes.insert(writer, Err(Error::node(address)(reason)));

@@ -5,6 +5,8 @@
 //! a disk. To go on from it again would repeat output, lose input, or meet a disk from its future. The nodes alone decide that, and two
 //! mark their folders first. Whoever has the state folder [notes](note_spent) their word before it passes anything on, so either
 //! side can be restored from a backup and the other still knows.
+//!
+//! A guest that keeps [redo logs](crate::redo) has those for its shares, whether it was suspended or has lost its nodes.
 
 use std::fs::{self, File};
 use std::io;
@@ -13,13 +15,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use spanvm_control::folder::NodeFolder;
-use spanvm_control::{CallError, Connection, GuestStatus, Reply, Request};
+use spanvm_control::{CallError, Connection, GuestStatus, Replay, Reply, Request};
 use spanvm_disk::{RunId, ShareReport};
 use spanvm_membership::{View, view_after_suspension};
-use spanvm_transport::{Keys, RESUMABLE_VERSIONS};
+use spanvm_transport::{Keys, RESUMABLE_VERSIONS, VERSION};
 use spanvm_units::{NodeId, ViewId};
 
 use crate::fanout::fan_out;
+use crate::generation::Generation;
+use crate::redo::{Search, Shown};
 use crate::state::{Nodes, Run, Stage};
 use crate::{Error, StateFolder, load_keys, replicas};
 
@@ -35,10 +39,13 @@ pub(crate) enum Place {
 }
 
 /// A snapshot that is whole, as far as can be told without reading it, and is not stale.
+#[derive(Clone)]
 pub(crate) struct Snapshot {
     pub held: Arc<View>,
     /// Each member's share, unless it is missing.
     pub shares: Vec<(NodeId, Place)>,
+    /// What each is to replay, if the shares are redo logs.
+    pub replays: Vec<Replay>,
     /// The newest view that is on record anywhere. A resume that came to nothing may have used later ones than `held`.
     pub last_view: ViewId,
     /// Whether a node that may have a share did not answer.
@@ -48,6 +55,16 @@ pub(crate) struct Snapshot {
 impl Snapshot {
     /// Looks in every folder of a run, and asks every node that it knows of. This changes nothing.
     pub fn find(state: &StateFolder, run: &Run) -> Result<Self, Error> {
+        Self::search(state, run, false)
+    }
+
+    /// The one to go on from, once the nodes have left the guest. Their logs may have grown since this was found.
+    pub fn once_nodes_have_left(&self, state: &StateFolder, run: &Run) -> Result<Self, Error> {
+        let found = if self.replays.is_empty() { self.clone() } else { Self::search(state, run, true)? };
+        Ok(Self { last_view: found.last_view.max(self.last_view), ..found })
+    }
+
+    fn search(state: &StateFolder, run: &Run, is_final: bool) -> Result<Self, Error> {
         let folders = state.list_nodes().map_err(Error::file("read", state.path()))?;
         let folders = folders.into_iter().filter(|_| run.is_local());
         let mut reports =
@@ -55,10 +72,18 @@ impl Snapshot {
         let mut addresses = Vec::from_iter(replicas::remote_nodes(state, run));
         // Where a folder has been copied, the server that the user has named gets the guest.
         addresses.sort_by_key(|it| !matches!(&run.nodes, Nodes::Cluster(named) if named.contains(it)));
-        let answers = ask(addresses, &load_keys(&run.keys)?, run.id);
+        let keys = &load_keys(&run.keys)?;
+        let answers = ask(addresses, keys, run.id);
         let has_silence = !run.is_local() && answers.iter().any(Option::is_none);
         reports.extend(answers.into_iter().flatten());
-        let snapshot = Self::judge(reports, spent_through(state)?, has_silence)?;
+        let snapshot = match places_of_logs(&reports, Shown::exists(state)) {
+            None => Self::judge(reports, spent_through(state)?, has_silence)?,
+            Some(_) if run.version != VERSION => return Err(Error::SnapshotOfAnotherBuild),
+            Some(places) => {
+                let (shown, confirmed) = (Shown::of(state, run.id)?, Generation::of(state, run)?.confirmed);
+                Search { run: run.id, keys, shown, confirmed, is_final, has_silence }.among(places)?
+            }
+        };
         Ok(Self { last_view: snapshot.last_view.max(state.roster().view), ..snapshot })
     }
 
@@ -69,7 +94,7 @@ impl Snapshot {
         match Self::find(state, run) {
             Err(error @ (Error::File { .. } | Error::Keys(_))) => Err(error),
             Err(Error::SnapshotLacksFolders(_) | Error::SnapshotOutOfReach(_)) => Ok(have_died),
-            Err(Error::SnapshotOfAnotherBuild) => Ok(have_died),
+            Err(Error::SnapshotOfAnotherBuild | Error::Logs(_)) => Ok(have_died),
             found => Ok(found.is_ok()),
         }
     }
@@ -87,7 +112,7 @@ impl Snapshot {
         }
         match Self::find(state, run) {
             Ok(_) | Err(Error::SnapshotOutOfReach(_) | Error::SnapshotOfAnotherBuild) => Ok(true),
-            Err(Error::SnapshotLacksFolders(_)) => Ok(true),
+            Err(Error::SnapshotLacksFolders(_) | Error::Logs(_)) => Ok(true),
             Err(Error::NoSnapshot | Error::StaleSnapshot | Error::BrokenSnapshot(_)) => Ok(false),
             Err(error) => Err(error),
         }
@@ -97,7 +122,14 @@ impl Snapshot {
     pub fn find_at(addresses: Vec<SocketAddr>, keys: &Keys, run: RunId) -> Result<Self, Error> {
         let answers = ask(addresses, keys, run);
         let has_silence = answers.iter().any(Option::is_none);
-        Self::judge(answers.into_iter().flatten().collect(), ViewId::default(), has_silence)
+        let (reports, (shown, confirmed)) =
+            (Vec::from_iter(answers.into_iter().flatten()), Default::default());
+        match places_of_logs(&reports, false) {
+            None => Self::judge(reports, ViewId::default(), has_silence),
+            Some(places) => {
+                Search { run, keys, shown, confirmed, is_final: false, has_silence }.among(places)
+            }
+        }
     }
 
     fn judge(
@@ -115,7 +147,13 @@ impl Snapshot {
             });
         };
         let last_view = reports.iter().map(|(report, _)| report.last_view).fold(newest.view.id, ViewId::max);
-        let mut snapshot = Self { held: newest.view.clone(), shares: Vec::new(), last_view, has_silence };
+        let mut snapshot = Self {
+            held: newest.view.clone(),
+            shares: Vec::new(),
+            replays: Vec::new(),
+            last_view,
+            has_silence,
+        };
         let mut is_stale = spent_through >= newest.view.id;
         is_stale |= reports.iter().any(|(report, _)| report.spent_through >= newest.view.id);
         for (report, place) in &reports {
@@ -153,6 +191,19 @@ impl Snapshot {
         note_spent(state, ViewId(self.held.id.0 - 1))
     }
 
+    /// Has a node read the share that a member wrote.
+    pub fn request_for(&self, run: RunId, writer: NodeId) -> Request {
+        match self.replays.iter().find(|replay| replay.origin.node == writer) {
+            Some(replay) => Request::Replay(Box::new(replay.clone())),
+            None => Request::LoadShare { run, view: self.held.id },
+        }
+    }
+
+    /// Whether the guest can go on without a member's share. A rebuild that was under way needs them all.
+    pub fn can_spare(&self, node: NodeId) -> bool {
+        self.held.inheritances.is_empty() && view_after_suspension(self.held.clone(), Some(node)).is_some()
+    }
+
     /// The member that the guest must do without and why, if these shares could not be loaded. Only what has been read is called damaged.
     pub fn lost_member(&self, useless: &[(NodeId, Error)]) -> Result<Option<(NodeId, String)>, Error> {
         let members = self.held.members.iter();
@@ -166,12 +217,16 @@ impl Snapshot {
         match &Vec::from_iter(missing.chain(useless.iter().map(|(node, error)| (*node, error.to_string()))))[..]
         {
             [] => Ok(None),
-            [lost] if view_after_suspension(self.held.clone(), Some(lost.0)).is_some() => {
-                Ok(Some(lost.clone()))
-            }
+            [lost] if self.can_spare(lost.0) => Ok(Some(lost.clone())),
             lost => Err(failure(lost.iter().map(|(_, reason)| reason.clone()).collect())),
         }
     }
+}
+
+/// Every place, if the guest keeps redo logs. One without a log may still have a record of the disks.
+fn places_of_logs(reports: &[(ShareReport, Place)], has_had_mark: bool) -> Option<Vec<Place>> {
+    let keeps_logs = has_had_mark || reports.iter().any(|(report, _)| report.has_log);
+    keeps_logs.then(|| reports.iter().map(|(_, place)| place.clone()).collect())
 }
 
 fn ask(
@@ -201,10 +256,11 @@ fn spent_through(state: &StateFolder) -> Result<ViewId, Error> {
     Ok(views.map(ViewId).max().unwrap_or_default())
 }
 
-/// Passes the nodes' word on spent snapshots to a state folder, once for each.
+/// Passes the nodes' word on spent snapshots and durable marks to a state folder, once for each.
 #[derive(Clone, Default)]
 pub(crate) struct Spending {
     noted: Option<ViewId>,
+    shown: Shown,
 }
 
 impl Spending {
@@ -213,6 +269,6 @@ impl Spending {
             note_spent(state, view)?;
             self.noted = Some(view);
         }
-        Ok(())
+        status.durability.iter().try_for_each(|it| self.shown.note(state, status.run, it.mark))
     }
 }

@@ -46,6 +46,9 @@ pub(crate) struct Storage {
     spill_bytes: u64,
     /// The fullest node's share of a snapshot, after a loss.
     snapshot_bytes: u64,
+    /// Its redo log, which takes the place of that.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    redo_log_bytes: Option<u64>,
     /// All of those.
     folder_bytes: u64,
     /// The least size of the root disk.
@@ -90,6 +93,7 @@ impl Storage {
             overhead_bytes,
             spill_bytes,
             snapshot_bytes,
+            redo_log_bytes: None,
             folder_bytes: needs.to_suspend(),
             root_disk_bytes,
             image_is_too_small: image.is_some_and(|it| it.most_room_bytes() < job_bytes),
@@ -99,6 +103,12 @@ impl Storage {
             folder_is_too_small: lacks(needs.to_suspend()),
             cannot_run: lacks(needs.to_run()),
         })
+    }
+
+    /// For a durable guest, which cannot run without room for its log.
+    pub fn with_redo_log(options: &StorageOptions, spill_bytes: u64, log_bytes: u64) -> Result<Self, Error> {
+        let storage = Self::of(options, spill_bytes.saturating_add(log_bytes), 0)?;
+        Ok(Self { spill_bytes, redo_log_bytes: Some(log_bytes), ..storage })
     }
 
     pub fn replica_bytes(&self) -> u64 {
@@ -121,7 +131,8 @@ impl fmt::Display for Storage {
             ("--disk", self.data_disk_bytes),
             ("tables and checksums", self.overhead_bytes),
             ("guest memory", self.spill_bytes),
-            ("a snapshot, to suspend", self.snapshot_bytes),
+            self.redo_log_bytes
+                .map_or(("a snapshot, to suspend", self.snapshot_bytes), |it| ("the redo log", it)),
         ];
         for (name, bytes) in parts {
             writeln!(f, "  {name:<24}{:>14}", Bytes(bytes).to_string())?;

@@ -22,6 +22,8 @@ pub struct Report {
     pub protected: bool,
     /// How many nodes it could lose together now.
     pub survives: usize,
+    /// Whether its nodes keep redo logs, so that it would survive a loss of power on all.
+    pub durable: bool,
     /// What is left of the repair after a loss, or of the parity that a join or a drain needs.
     pub repair: Option<Repair>,
     /// Whether it has stopped because its nodes have died, and not because it ended or was told to.
@@ -144,6 +146,7 @@ impl Report {
             state,
             protected: false,
             survives: 0,
+            durable: false,
             repair: None,
             lost: false,
             suspended: false,
@@ -201,7 +204,7 @@ impl Report {
             Some(repair) => format!("not protected, {repair}"),
             None => "not protected".into(),
         };
-        format!("{}, {protection}", self.state)
+        format!("{}, {protection}{}", self.state, if self.durable { ", and durable" } else { "" })
     }
 
     /// The size of the guest, and its last commit.

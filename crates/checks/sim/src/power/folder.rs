@@ -30,6 +30,10 @@ pub(crate) struct Drive {
     open: Option<(SegmentId, Encoder)>,
     /// When the sync that is under way ends. It takes nothing else meanwhile, so a backlog builds up.
     pub sync_ends_at: Option<Duration>,
+    /// No sync ends before this.
+    pub hangs_until: Duration,
+    /// Every sync fails before this.
+    pub fails_until: Duration,
 }
 
 impl Drive {
@@ -42,20 +46,34 @@ impl Drive {
                     assert!(earlier.is_none(), "{:?} is made twice", header.segment);
                 }
                 let (segment, encoder) = self.open.as_mut().expect("a log begins with a header");
-                encoder
-                    .encode(&record, &mut folder.segments.get_mut(segment).expect("it is not freed").bytes);
+                // A log that is spared may be so far behind that its open segment has been freed.
+                if let Some(file) = folder.segments.get_mut(segment) {
+                    encoder.encode(&record, &mut file.bytes);
+                }
             }
             Io::Sync => {
                 let longest_micros =
                     *[100, 2_000, 2_000, 30_000, 300_000].choose(rng).expect("there are choices");
-                self.sync_ends_at = Some(now + Duration::from_micros(rng.random_range(0..longest_micros)));
+                self.sync_ends_at = Some(
+                    now.max(self.hangs_until) + Duration::from_micros(rng.random_range(0..longest_micros)),
+                );
             }
-            Io::FreeBefore(first) => folder.removed.extend(folder.segments.extract_if(..first, |_, _| true)),
         }
+    }
+
+    /// The host forgets what a failed sync should have written, and calls the next one a success.
+    pub fn fail_sync(&mut self, folder: &mut Folder, rng: &mut ChaCha8Rng) {
+        let unsynced =
+            folder.segments.values_mut().filter(|file| file.synced_bytes != Some(file.bytes.len()));
+        unsynced.for_each(|file| _ = file.tear(rng));
     }
 }
 
 impl Folder {
+    pub fn remove_before(&mut self, first: SegmentId) {
+        self.removed.extend(self.segments.extract_if(..first, |_, _| true));
+    }
+
     pub fn sync(&mut self) {
         self.removed.clear();
         self.segments.values_mut().for_each(|file| file.synced_bytes = Some(file.bytes.len()));

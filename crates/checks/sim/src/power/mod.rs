@@ -18,7 +18,7 @@ use spanvm_board::DiskRequest;
 use spanvm_engine::{Engine, Host, RedoLog};
 use spanvm_membership::{MIN_PROTECTED_MEMBERS, Member, Suspension, SuspensionStep, View};
 use spanvm_memory::Pool;
-use spanvm_protection::redo::{Origin, Point, Tuning, Writer};
+use spanvm_protection::redo::{Durability, Origin, Point, Tuning, Writer};
 use spanvm_units::{Code, NodeId, ViewId};
 
 use self::folder::{Drive, Folder};
@@ -40,6 +40,8 @@ pub(crate) enum Step {
         repeats: bool,
     },
     Cut,
+    /// The disks under some logs hang or fail for a while.
+    Trouble,
     Off(NodeId),
     Resume,
     DiskDone(NodeId, ViewId, u64, Vec<u8>),
@@ -60,6 +62,8 @@ pub(crate) struct Power {
     pub redundant_from: Option<Point>,
     /// From the first node's loss of power until the resume.
     pub is_cut: bool,
+    /// Whether any log has been late.
+    has_had_late_log: bool,
     is_suspending: bool,
     suspended_in: Option<Arc<View>>,
 }
@@ -80,6 +84,8 @@ impl World {
         let faults = self.scenario.setup.faults;
         if !faults.stops_all_nodes() {
             return false;
+        } else if faults == Faults::PowerAndBadLogs && self.rng.random_ratio(1, 3) {
+            self.plan_power_step(Duration::ZERO, Step::Trouble);
         } else if faults != Faults::Power && self.rng.random_ratio(2, 3) {
             let only_crashes = self.seed.is_multiple_of(4);
             if only_crashes {
@@ -108,7 +114,7 @@ impl World {
                 [(); 2].map(|()| soon + RECOVERY_GRACE.mul_f64(self.rng.random_range(0.0..1.2)));
             self.plan_power_step(probe, Step::Probe { repeats: false });
             match self.rng.random_range(0..4) {
-                0 | 1 if self.scenario.setup.faults == Faults::PowerAndAll && self.nemesis.take_fault() => {
+                0 | 1 if self.scenario.setup.faults != Faults::Power && self.nemesis.take_fault() => {
                     self.plan(self.now + fault, Event::Fault(Fault::SurvivableCrash))
                 }
                 2 if self.nemesis.take_fault() => self.plan_power_step(fault, Step::Cut),
@@ -136,6 +142,7 @@ impl World {
                 let spread = *spreads.choose(&mut self.rng).expect("there are choices");
                 self.cut_power(spread);
             }
+            Step::Trouble => self.trouble_disks(),
             Step::Off(id) => self.switch_off(id),
             Step::Resume => {
                 self.nemesis.last_fault_at = self.now;
@@ -166,7 +173,7 @@ impl World {
     ) {
         let log = self.scenario.setup.faults.keeps_logs().then(|| {
             let first = self.power.folders.entry(me.address.port()).or_default().unused_segment();
-            Arc::new(RedoLog::new(Writer::new(me.id, self.choose_tuning(), first, origin)))
+            Arc::new(RedoLog::new(Writer::new(me.id, self.choose_tuning(), first, origin), || ()))
         });
         let (clock, most_meshed) = (self.skewed_clock(), self.most_meshed());
         let host = Node::host(me, self.scenario.setup, self.scenario.switches, most_meshed, log);
@@ -187,9 +194,19 @@ impl World {
             self.power.folders.get_mut(&node.member.address.port())?,
         );
         if drive.sync_ends_at.take_if(|end| *end <= self.now).is_some() {
-            folder.sync();
-            node.engine.handle_log_synced();
+            if self.now < drive.fails_until {
+                drive.fail_sync(folder, &mut self.rng);
+                node.engine.handle_log_failure();
+            } else {
+                folder.sync();
+                node.engine.handle_log_synced();
+            }
         }
+        if log.awaits_mending() && drive.sync_ends_at.is_none() && self.now >= drive.fails_until {
+            self.coverage.mended_logs += 1;
+            log.handle_mended();
+        }
+        folder.remove_before(log.first_needed());
         while drive.sync_ends_at.is_none()
             && let Some(io) = log.poll_io(node.host.now())
         {
@@ -206,16 +223,32 @@ impl World {
             return Ok(());
         };
         let (before, is_newest) = (outside.confirmed_input, view.id >= self.view.id);
+        let is_early = engine.awaits_first_mark();
         let judged = engine.with_board(view.id, |board, released| {
-            outside.hear(released);
+            if !is_early {
+                outside.hear(view.id, released)?;
+            }
             if is_newest { outside.check(board, output_bytes) } else { Ok(()) }
         });
         self.coverage.confirmed_input += outside.confirmed_input - before;
+        // The worst moment for a cut is when a view has shown something before its first mark.
+        let has_shown = std::mem::replace(&mut outside.output_bytes, output_bytes) < output_bytes;
+        if has_shown && self.scenario.setup.faults.keeps_logs() && self.power.mark.view < view.id {
+            self.plan_power_step(Duration::ZERO, Step::Cut);
+        }
         judged.unwrap_or(Ok(()))
     }
 
     pub fn note_mark(&mut self, id: NodeId) {
-        self.power.mark = self.power.mark.max(self.nodes[&id].engine.durable_mark().unwrap_or_default());
+        let Some(Durability { mark, late }) = self.nodes[&id].host.redo_log().map(|it| it.durability())
+        else {
+            return;
+        };
+        if !late.is_empty() {
+            self.coverage.spared_marks += u64::from(mark > self.power.mark);
+            (self.power.redundant_from, self.power.has_had_late_log) = (None, true);
+        }
+        self.power.mark = self.power.mark.max(mark);
     }
 
     /// The replicas serve no view but the newest.
@@ -239,6 +272,34 @@ impl World {
             self.plan_power_step(delay, Step::Off(id));
         }
         self.plan_power_step(spread, Step::Resume);
+    }
+
+    /// Mostly one disk, and else two or all. A loss or a cut often follows.
+    fn trouble_disks(&mut self) {
+        let count = *[1, 1, 1, 2, usize::MAX].choose(&mut self.rng).expect("there are choices");
+        let nodes = Vec::from_iter(self.nodes.keys().copied());
+        let lasts = Duration::from_secs(16).mul_f64(self.rng.random_range(0.0..1.0f64).powi(2));
+        for &id in Vec::from_iter(nodes.choose_multiple(&mut self.rng, count.min(nodes.len()))) {
+            let (drive, hangs) = (self.power.drives.entry(id).or_default(), self.rng.random());
+            *if hangs { &mut drive.hangs_until } else { &mut drive.fails_until } = self.now + lasts;
+            self.note(format!(
+                "the disk of node {id} {} for {lasts:?}",
+                if hangs { "hangs" } else { "fails" }
+            ));
+        }
+        self.nemesis.last_fault_at = self.now;
+        for _ in 0..4 {
+            let delay = lasts.mul_f64(self.rng.random_range(0.0..1.2));
+            self.plan_power_step(delay, Step::Probe { repeats: false });
+        }
+        let delay = lasts.mul_f64(self.rng.random_range(0.0..1.2));
+        match self.rng.random_range(0..3) {
+            0 if self.nemesis.take_fault() => {
+                self.plan(self.now + delay, Event::Fault(Fault::SurvivableCrash))
+            }
+            1 if self.nemesis.take_fault() => self.plan_power_step(delay, Step::Cut),
+            _ => {}
+        }
     }
 
     fn switch_off(&mut self, id: NodeId) {
@@ -265,12 +326,16 @@ impl World {
             .extend(status.replicas.iter().filter(|it| it.seeded).map(|it| (status.view, it.node)));
         let has_repair = !view.inheritances.is_empty() || view.stripes.iter().any(|stripe| !stripe.seeded);
         let is_whole = status.protected && (!has_repair || status.survives == view.shape.tolerance.losses());
+        let is_on_time = |node: &Node| node.host.redo_log().is_none_or(|it| it.durability().late.is_empty());
         if is_whole
+            && self.nodes.values().all(is_on_time)
             && [view.id, status.view] == [self.view.id; 2]
             && view.members.len() >= MIN_PROTECTED_MEMBERS
             && view.is_striped()
         {
-            self.power.redundant_from.get_or_insert(Point { view: view.id, epoch: status.epoch });
+            // The last commit may still spare a member that was late.
+            let epoch = if self.power.has_had_late_log { status.epoch.next() } else { status.epoch };
+            self.power.redundant_from.get_or_insert(Point { view: view.id, epoch });
         }
         match status.suspension {
             Suspension::Unasked if self.power.is_suspending => {
@@ -278,14 +343,14 @@ impl World {
             }
             Suspension::Saving(unsaved) if unsaved.contains(&id) && view.is_held() => {
                 let is_saved = match node.host.redo_log() {
-                    Some(log) => log.is_synced(),
+                    Some(log) => log.has_saved_share(),
                     None => share_of(engine, view.id)
                         .map(|it| self.power.shares.insert((view.id, id), it))
-                        .is_some(),
+                        .map(|_| true),
                 };
-                if is_saved {
-                    engine.request_suspension(view.id, SuspensionStep::Saved(id));
-                }
+                let step = is_saved
+                    .map(|it| if it { SuspensionStep::Saved(id) } else { SuspensionStep::Failed(id) });
+                step.into_iter().for_each(|step| engine.request_suspension(view.id, step));
             }
             Suspension::Done if !self.power.is_cut => {
                 self.coverage.suspensions += 1;

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 
 use spanvm_board::{Board, DiskOp, DiskRequest, Mark, StreamId};
+use spanvm_units::ViewId;
 
 use crate::{Violation, ensure};
 
@@ -15,6 +16,8 @@ const INPUT_MODULUS: u64 = 251;
 #[derive(Default)]
 pub(crate) struct Outside {
     pub confirmed_input: u64,
+    pub output_bytes: usize,
+    last_heard: ViewId,
     sectors: BTreeMap<u64, Vec<u8>>,
     /// One past the id of the last write.
     written_through: u64,
@@ -28,9 +31,16 @@ impl Outside {
         board.handle_input(StreamId::Console, first, &input);
     }
 
-    /// Takes the confirmation of input, from any node.
-    pub fn hear(&mut self, released: &Mark) {
-        self.confirmed_input = self.confirmed_input.max(released.input[StreamId::Console.index()]);
+    /// Takes the confirmation of input, from any node. A client listens only to the newest view, which must take none back.
+    pub fn hear(&mut self, view: ViewId, released: &Mark) -> Result<(), Violation> {
+        let input = released.input[StreamId::Console.index()];
+        ensure!(
+            view < self.last_heard || input >= self.confirmed_input,
+            "confirmed input was asked for again"
+        );
+        (self.confirmed_input, self.last_heard) =
+            (self.confirmed_input.max(input), self.last_heard.max(view));
+        Ok(())
     }
 
     /// The newest view's board must have done all that the world has seen.

@@ -3,13 +3,14 @@
 //! It cuts copies of the folders, and recovers from all of them and from all but each. Every replay must be RAM as the
 //! [`ledger`](crate::ledger) has it at that commit, parity included.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use spanvm_membership::{View, view_after_suspension};
 use spanvm_memory::{Frame, Pool};
 use spanvm_protection::redo::{Origin, Point, Recovery, Replay, Survey};
 use spanvm_protection::{Holding, Shard};
-use spanvm_units::{Code, NodeId, PAGE_BYTES, SlabId, StripeId};
+use spanvm_units::{Code, MIN_COPIES, NodeId, PAGE_BYTES, Replica, SlabId, StripeId};
 
 use super::folder::Folder;
 use crate::world::World;
@@ -49,12 +50,12 @@ impl World {
     ) -> Result<Option<Recovery>, Violation> {
         let recovery =
             Recovery::choose(surveys, Point::default()).map_err(|why| why.to_string()).and_then(|mut it| {
-                for replica in &mut it.held.replicas {
-                    replica.seeded |= self.power.seals.contains(&(it.point.view, replica.node));
-                }
                 it.held.check().map_err(|flaw| flaw.to_string())?;
+                let good = self.good_copies(&it).ok_or("no copy of the disks is left")?;
+                it.correct_replicas(&good);
                 let view = view_after_suspension(Arc::new(it.held.clone()), it.lost);
-                view.map(|_| it).ok_or("membership cannot do without the missing folder".to_owned())
+                let view = view.ok_or("membership cannot do without the missing folder")?;
+                view.check().map(|()| it).map_err(|flaw| flaw.to_string())
             });
         let mark = self.power.mark;
         match recovery {
@@ -77,6 +78,19 @@ impl World {
                 Ok(None)
             }
         }
+    }
+}
+
+impl World {
+    /// Beside two others, the copy on the node with the devices has been given up in every fourth epoch.
+    fn good_copies(&self, Recovery { point, held, lost, .. }: &Recovery) -> Option<BTreeSet<NodeId>> {
+        let is_good = |it: &&Replica| it.seeded || self.power.seals.contains(&(point.view, it.node));
+        let mut good = BTreeSet::from_iter(held.replicas.iter().filter(is_good).map(|it| it.node));
+        if good.len() > MIN_COPIES && point.epoch.0 % 4 == 0 {
+            good.remove(&held.devices);
+        }
+        good.retain(|&node| Some(node) != *lost);
+        Some(good).filter(|good| !good.is_empty())
     }
 }
 

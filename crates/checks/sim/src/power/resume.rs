@@ -42,6 +42,8 @@ impl World {
         self.coverage.resumes += 1;
         self.coverage.resumes_without_a_folder += u64::from(lost.is_some());
         self.coverage.resumes_in_repair += u64::from(!held.inheritances.is_empty());
+        self.coverage.resumes_without_own_copy +=
+            u64::from(lost.is_none() && !held.replica(held.devices).is_some_and(|it| it.seeded));
         // The judges know of views that no folder does.
         held.id = held.id.max(self.view.id.next());
         self.ledger.go_back(held.id, point);

@@ -84,7 +84,14 @@ impl Ledger {
         match lost {
             Some(node) if ledger.can_spare(&[node]) => ledger.evict(&[node], &[], &mut Vec::new()),
             Some(_) => return None,
-            None => ledger.enter(ledger.successor(), &mut Vec::new()),
+            None => {
+                let mut view = ledger.successor();
+                // After a loss of power, the devices may have no good copy beside them.
+                if !view.replica(view.devices).is_some_and(|replica| replica.seeded) {
+                    ledger.planner.arrange_replicas(&mut view, &[]);
+                }
+                ledger.enter(view, &mut Vec::new());
+            }
         }
         let view = &ledger.view;
         let may_have_two = view.shape.tolerance.losses() > 1 && view.members.len() > MIN_PROTECTED_MEMBERS;

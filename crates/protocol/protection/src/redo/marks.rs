@@ -1,9 +1,9 @@
 //! How the members of a view agree on the durable mark.
 //!
-//! Each tells the node with the devices which restore points it has synced. That node finds the last that all have, and tells the
-//! others. Within a view a log's restore points are consecutive, but a log that lacks a slab begins them late.
+//! Each tells the node with the devices which restore points it has synced. That node finds the last that all have, or all but one
+//! whom the rest have [spared](super::lateness) in it, and tells the others.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use spanvm_units::{Epoch, NodeId, View};
@@ -19,18 +19,29 @@ pub enum News {
     Synced(Span),
     /// From that node: the durable mark.
     Durable(Point),
+    /// To all: how often the sender has become late, or has ceased to be.
+    Late(u64),
 }
 
-/// Consecutive restore points of one view.
+/// Consecutive restore points of one view, which all spare the same member or none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Span {
-    pub(super) first: Epoch,
+    first: Epoch,
     pub(super) last: Point,
+    spared: Option<NodeId>,
 }
 
 /// What each member has last said that it has synced.
 #[derive(Debug, Default)]
 pub(super) struct Spans(BTreeMap<NodeId, Span>);
+
+impl Span {
+    /// The span that ends with a new restore point.
+    pub(super) fn ending_at(last: Point, spared: Option<NodeId>, before: Option<Self>) -> Self {
+        let before = before.filter(|it| it.last.next() == last && it.spared == spared);
+        Self { first: before.map_or(last.epoch, |it| it.first), last, spared }
+    }
+}
 
 impl Spans {
     pub fn insert(&mut self, node: NodeId, span: Span) {
@@ -41,11 +52,19 @@ impl Spans {
         self.0.retain(|_, span| span.last.view >= view.id);
     }
 
-    /// The last commit of a view that is in every member's span.
+    /// The last commit of a view that is durable.
     pub fn common(&self, view: &View) -> Option<Point> {
+        let choices = BTreeSet::from_iter(self.0.values().map(|span| span.spared).chain([None]));
+        choices.into_iter().filter_map(|spared| self.common_without(spared, view)).max()
+    }
+
+    fn common_without(&self, spared: Option<NodeId>, view: &View) -> Option<Point> {
         let (mut first, mut last) = (Epoch(0), Epoch(u64::MAX));
-        for member in &view.members {
+        for member in view.members.iter().filter(|member| Some(member.id) != spared) {
             let span = self.0.get(&member.id).filter(|span| span.last.view == view.id)?;
+            if spared.is_some() && span.spared != spared {
+                return None;
+            }
             (first, last) = (first.max(span.first), last.min(span.last.epoch));
         }
         (first <= last).then_some(Point { view: view.id, epoch: last })

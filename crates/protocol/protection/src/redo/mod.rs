@@ -5,7 +5,8 @@
 //! *sweep*. The sweep copies every column once in each *lap*, so a replay begins where the last whole lap did.
 //!
 //! A commit is a *restore point* of a log that has every slab of its node, or the XOR that the slab is being rebuilt from. The
-//! *durable mark* is the last commit that every member has synced as one. Output waits for it, and so does the freeing of segments.
+//! *durable mark* is the last commit that every member has synced as one, or all but one that it spares. Output waits for it, and so does
+//! the freeing of segments.
 //!
 //! | File | |
 //! |---|---|
@@ -13,10 +14,12 @@
 //! | `sweep` | Which columns a log has, and which rows come next. |
 //! | `writer` | One node's log, as things for its disk to do. |
 //! | `marks` | How the members agree on the durable mark. |
+//! | `lateness` | Doing without the log of a member whose disk is full, failing or hung. |
 //! | `survey` | What a folder holds after a power cut. |
 //! | `recovery` | The commit that the folders can go on from. |
 //! | `replay` | One node's memory as of that commit. |
 
+mod lateness;
 mod marks;
 mod record;
 mod recovery;
@@ -30,5 +33,5 @@ pub use record::{Commit, Decoder, Encoder, Header, Link, Point, Record, Rows, Se
 pub use recovery::{Recovery, Unrecoverable};
 pub use replay::{Replay, ReplayError, Replayed};
 pub use survey::{Origin, Survey};
-pub use sweep::{Request, Swept};
-pub use writer::{Io, Tuning, Writer};
+pub use sweep::{LOG_BYTES_PER_BYTE, Request, Swept};
+pub use writer::{Durability, Io, Tuning, Writer};

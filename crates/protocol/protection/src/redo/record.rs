@@ -76,6 +76,8 @@ pub struct Commit {
     pub columns: BTreeSet<Holding>,
     /// The last durable mark that the node knew of.
     pub mark: Point,
+    /// The member whose log may lack it, even if it becomes the mark.
+    pub spared: Option<NodeId>,
 }
 
 /// One entry of a log.
@@ -112,6 +114,13 @@ impl SegmentId {
     #[must_use]
     pub fn next(self) -> Self {
         Self(self.0 + 1)
+    }
+}
+
+impl Point {
+    /// The commit after this, if its view goes on.
+    pub(super) fn next(self) -> Self {
+        Self { epoch: self.epoch.next(), ..self }
     }
 }
 

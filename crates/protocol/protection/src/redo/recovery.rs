@@ -1,15 +1,15 @@
 //! The commit that some folders can go on from.
 //!
-//! Output may have left for any commit, unless the log of one of its members is here and lacks it. So the guest goes on from the newest
-//! commit that no such log lacks, or not at all. An older one may have all of its folders, as when one node died before the rest, and
-//! is never taken. A log that lacks even a recorded mark has been damaged or put back, and counts as missing.
+//! Output may have left for any commit, unless the log of a member that it does not spare is here and lacks it. So the guest goes on
+//! from the newest commit that no such log lacks, or not at all. An older one may have all of its folders, as when one node died before the
+//! rest, and is never taken. A log that lacks even a recorded mark, which does not spare it, has been damaged or put back, and counts as missing.
 //!
 //! The result is a held view, as if the guest had been suspended at that commit with only what the logs have.
 
 use std::collections::BTreeSet;
 
 use spanvm_planted::planted;
-use spanvm_units::{Inheritance, NodeId, Resume, SlabId, View};
+use spanvm_units::{Inheritance, NodeId, REPLICAS, Replica, Resume, SlabId, Stripe, View};
 
 use super::{Origin, Point, Survey};
 use crate::Holding;
@@ -21,7 +21,7 @@ pub struct Recovery {
     pub point: Point,
     /// A held view that starts from it. Its number is above all in the folders.
     ///
-    /// Its replicas are those with which the commit's view began. Only their own seals can say which are good now.
+    /// Its replicas are those with which the commit's view began. [`Recovery::correct_replicas`] must follow.
     pub held: View,
     /// The folders to replay, by their positions among the surveys.
     pub origins: Vec<(usize, Origin)>,
@@ -47,8 +47,10 @@ impl Recovery {
     /// Judges the folders that are at hand. `shown` is a durable mark that is known from elsewhere, or the default.
     pub fn choose(surveys: &[Survey], shown: Point) -> Result<Self, Unrecoverable> {
         let floor = surveys.iter().map(|survey| survey.mark).fold(shown, Point::max);
+        let spared_at = |point| BTreeSet::from_iter(surveys.iter().filter_map(|it| it.spared_at(point)));
         let is_sound = |survey: &Survey| {
             floor == Point::default()
+                || spared_at(floor).iter().any(|node| survey.lives.contains_key(node))
                 || survey.lives.values().any(|&first| first > floor.view)
                 || survey.points().rev().take_while(|&it| it >= floor).any(|it| survey.origin(it).is_some())
         };
@@ -65,7 +67,8 @@ impl Recovery {
             let has_origin = |node: &NodeId| origins.iter().any(|(_, origin)| origin.node == *node);
             let lacking = Vec::from_iter(view.members.iter().map(|it| it.id).filter(|it| !has_origin(it)));
             let is_here = |node: &NodeId| sound.iter().any(|(_, survey)| survey.lives.contains_key(node));
-            if point > floor && lacking.iter().any(is_here) {
+            let spared = if planted("spared-log-decides") { BTreeSet::new() } else { spared_at(point) };
+            if point > floor && lacking.iter().any(|node| is_here(node) && !spared.contains(node)) {
                 continue;
             }
 
@@ -79,17 +82,21 @@ impl Recovery {
         }
         Err(if floor == Point::default() { Unrecoverable::NoCommit } else { Unrecoverable::Stale(floor) })
     }
+
+    /// Takes the members whose copies of the disks have every confirmed write, of which there must be one. Replicas are sealed and
+    /// given up within a view, so only the folders know. The node with the devices may be left without a copy.
+    pub fn correct_replicas(&mut self, good: &BTreeSet<NodeId>) {
+        assert!(!good.is_empty() && self.lost.is_none_or(|lost| !good.contains(&lost)), "no copy is good");
+        let stale = self.held.replicas.iter().filter(|replica| !good.contains(&replica.node));
+        let refilled = stale.map(|&replica| Replica { seeded: false, ..replica });
+        let refilled = refilled.take(REPLICAS.saturating_sub(good.len()));
+        self.held.replicas =
+            good.iter().map(|&node| Replica { node, seeded: true }).chain(refilled).collect();
+    }
 }
 
-/// A lost member is taken to have had all of its columns, since none of them is read.
-fn held_view(view: &View, point: Point, origins: &[(usize, Origin)], lost: &[NodeId]) -> View {
-    let has = |node: NodeId, holding: Holding| {
-        lost.contains(&node) || origins.iter().any(|(_, it)| it.node == node && it.columns.contains(&holding))
-    };
-    let is_unbuilt = |it: &&Inheritance| !has(it.from.holder, Holding::Slab(it.slab));
-    let inheritances = Vec::from_iter(view.inheritances.iter().filter(is_unbuilt).cloned());
-
-    // A move is given up. Its stripes are the newer ones, and are made for other homes.
+/// A move is given up. Its stripes are the newer ones, and are made for other homes.
+pub(super) fn stripes_to_go_on_with(view: &View) -> Vec<Stripe> {
     let (mut stripes, mut covered) = (view.stripes.clone(), BTreeSet::<SlabId>::new());
     stripes.sort_by_key(|stripe| stripe.id);
     stripes.retain(|stripe| {
@@ -100,6 +107,18 @@ fn held_view(view: &View, point: Point, origins: &[(usize, Origin)], lost: &[Nod
         }
         is_kept
     });
+    stripes
+}
+
+/// A lost member is taken to have had all of its columns, since none of them is read.
+fn held_view(view: &View, point: Point, origins: &[(usize, Origin)], lost: &[NodeId]) -> View {
+    let has = |node: NodeId, holding: Holding| {
+        lost.contains(&node) || origins.iter().any(|(_, it)| it.node == node && it.columns.contains(&holding))
+    };
+    let is_unbuilt = |it: &&Inheritance| !has(it.from.holder, Holding::Slab(it.slab));
+    let inheritances = Vec::from_iter(view.inheritances.iter().filter(is_unbuilt).cloned());
+
+    let mut stripes = stripes_to_go_on_with(view);
     for stripe in &mut stripes {
         let has_unbuilt_slab = inheritances.iter().any(|it| stripe.slabs.contains(&it.slab));
         stripe.seeded = has(stripe.holder, Holding::Parity(stripe.id)) && !has_unbuilt_slab;

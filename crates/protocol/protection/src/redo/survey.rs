@@ -10,16 +10,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read};
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use spanvm_units::{NodeId, View, ViewId};
 
 use super::{Commit, Decoder, Link, Point, Record, SegmentId};
 use crate::Holding;
 
 /// The commits in one folder's segments.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Survey {
     follows: BTreeMap<SegmentId, Option<Link>>,
     commits: BTreeMap<Point, Entry>,
+    views: BTreeMap<ViewId, Arc<View>>,
     /// The segments of which only the header was read.
     skimmed: BTreeSet<SegmentId>,
     /// The members that the folder has served, each with the first view in which it still shows that.
@@ -29,16 +31,15 @@ pub struct Survey {
     pub(super) last_view: ViewId,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Entry {
     segment: SegmentId,
     node: NodeId,
-    view: Arc<View>,
     commit: Commit,
 }
 
 /// A restore point of one log, and how to replay it.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
     /// The member that wrote it.
     pub node: NodeId,
@@ -69,7 +70,8 @@ impl Survey {
                 Record::View(next) => view = next,
                 Record::Commit(commit) => {
                     self.mark = self.mark.max(commit.mark);
-                    self.commits.insert(commit.point, Entry { segment, node, view: view.clone(), commit });
+                    self.views.insert(commit.point.view, view.clone());
+                    self.commits.insert(commit.point, Entry { segment, node, commit });
                 }
                 _ => {}
             }
@@ -78,12 +80,19 @@ impl Survey {
         Ok(())
     }
 
+    /// Forgets the commits before the mark, to which no recovery goes back. What is left is small enough to send.
+    pub fn condense(&mut self) {
+        let linked = BTreeSet::from_iter(self.follows.values().flatten().map(|link| link.point));
+        self.commits.retain(|point, _| *point >= self.mark || linked.contains(point));
+    }
+
     /// How to replay a commit, if it is a restore point here.
     pub fn origin(&self, point: Point) -> Option<Origin> {
-        let Entry { segment, node, view, commit } = self.commits.get(&point)?;
+        let (Entry { segment, node, commit }, view) =
+            (self.commits.get(&point)?, self.views.get(&point.view)?);
         let (base, mut links) = (commit.base?, vec![Link { segment: *segment, point }]);
         while let Some(later) = links.last().filter(|link| link.segment != base) {
-            let link = self.follows[&later.segment]?;
+            let link = (*self.follows.get(&later.segment)?).filter(|link| link.segment < later.segment)?;
             let has_commit = self.commits.get(&link.point).is_some_and(|entry| entry.segment == link.segment);
             if !has_commit && !self.skimmed.contains(&link.segment) {
                 return None;
@@ -94,6 +103,11 @@ impl Survey {
         Some(Origin { node: *node, view: view.clone(), links, columns: commit.columns.clone() })
     }
 
+    /// The member that its record of a commit spares.
+    pub(super) fn spared_at(&self, point: Point) -> Option<NodeId> {
+        self.commits.get(&point)?.commit.spared
+    }
+
     /// The commits that it has a record of.
     pub(super) fn points(&self) -> impl DoubleEndedIterator<Item = Point> {
         self.commits.keys().copied()
@@ -101,6 +115,11 @@ impl Survey {
 }
 
 impl Origin {
+    /// Whether it makes sense beside a recovery's held view.
+    pub fn fits(&self, held: &View) -> bool {
+        !self.links.is_empty() && held.member(self.node).is_some() && self.view.shape == held.shape
+    }
+
     pub(super) fn link(&self) -> Link {
         *self.links.last().expect("a replay has a segment")
     }

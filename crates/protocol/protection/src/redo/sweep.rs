@@ -11,11 +11,13 @@ use std::collections::BTreeSet;
 use spanvm_planted::planted;
 use spanvm_units::{Code, NodeId, View};
 
+use super::recovery::stripes_to_go_on_with;
 use super::{Rows, Tuning};
 use crate::Holding;
 
-/// A log is then at most six times its columns: two laps, each with twice its size in deltas.
 const BYTES_PER_SWEPT_BYTE: usize = 2;
+/// About the most that a log takes for each byte of its columns: two laps, each with its rows and their deltas.
+pub const LOG_BYTES_PER_BYTE: u64 = 2 * (1 + BYTES_PER_SWEPT_BYTE as u64);
 /// A shard's lock is held for no more than this.
 const PIECE_BYTES: usize = 64 << 10;
 
@@ -100,6 +102,20 @@ impl Sweep {
         self.forget_unwanted();
         self.cursors.resize(shards, Cursor::default());
         self.begin_pass();
+    }
+
+    /// A new log begins, between two batches.
+    pub fn begin_anew(&mut self) {
+        (self.logged, self.in_lap, self.lap_bytes) = Default::default();
+        self.begin_pass();
+    }
+
+    /// Whether the log has all that a recovery would need of it without another member's folder.
+    pub fn can_do_without_a_folder(&self, view: &View, me: NodeId) -> bool {
+        let stripes = stripes_to_go_on_with(view);
+        let parities = stripes.iter().filter(|it| it.holder == me).map(|it| Holding::Parity(it.id));
+        let slabs = self.wanted.iter().copied().filter(|it| matches!(it, Holding::Slab(_)));
+        view.covers_all(&stripes) && slabs.chain(parities).all(|it| self.logged.contains(&it))
     }
 
     /// Whether the log has every slab, or what it would be rebuilt from.

@@ -4,15 +4,20 @@
 //! is held, and now and then. Only a view's first commit waits for a sync, so that every member's folder names the member and the
 //! view. Else a recovery could take a folder for missing, or use the view's number again.
 //!
-//! A segment is freed only once the durable mark's replay begins after it, since a recovery may go back as far as that mark.
+//! A log whose disk has failed, or is [late](super::lateness) for long, is *dropped*: nothing is ever added to it or synced again.
+//! When the disk works, a new log begins after a commit, and sweeps all of its columns.
+//!
+//! A segment is freed only once the durable mark has no use for it, since a recovery may go back as far as that mark.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use spanvm_planted::planted;
 use spanvm_units::{Epoch, NodeId, PageNumber, View, ViewId};
 
+use super::lateness::Lateness;
 use super::marks::{News, Span, Spans};
 use super::sweep::{Request, Sweep, Swept};
 use super::{Commit, Header, Link, Origin, Point, Record, SegmentId};
@@ -33,16 +38,22 @@ pub struct Tuning {
     pub sync_interval: Duration,
 }
 
-/// Something for the disk to do, after all that came before.
+/// Something for the disk to do, after all that came before. After a failure, call [`Writer::handle_failure`].
 #[derive(Debug)]
 pub enum Io {
     /// Append a record. A [`Record::Header`] begins a new segment.
     Append(Record),
-    /// Make every segment and its name durable, even those of an earlier life, and then call [`Writer::handle_synced`]. After a
-    /// failure, never call that again.
+    /// Make the log's segments and their names durable, and then call [`Writer::handle_synced`].
     Sync,
-    /// Remove every segment before this one.
-    FreeBefore(SegmentId),
+}
+
+/// How the members' logs are, as far as one of them knows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Durability {
+    /// The last commit that would survive a loss of power on every node.
+    pub mark: Point,
+    /// The members whose disks are full, failing or hung. With two, output waits.
+    pub late: Vec<NodeId>,
 }
 
 /// One node's log, in one life.
@@ -51,7 +62,10 @@ pub struct Writer {
     me: NodeId,
     tuning: Tuning,
     view: Option<Arc<View>>,
+    committed: Epoch,
     sweep: Sweep,
+    condition: Condition,
+    lateness: Lateness,
 
     segment: SegmentId,
     segment_bytes: usize,
@@ -61,12 +75,13 @@ pub struct Writer {
     /// Where a replay of the last commit begins, and where the lap began.
     base: SegmentId,
     lap_start: SegmentId,
-    /// The commits at which the base has moved, and that the mark has yet to pass.
+    /// The commits from which on no segment before another is needed, and that the mark has yet to pass.
     new_bases: VecDeque<(Point, SegmentId)>,
+    first_needed: SegmentId,
     queue: VecDeque<(Io, usize)>,
     queued_bytes: usize,
 
-    /// The restore points of the newest view that has any.
+    /// The newest restore points.
     appended: Option<Span>,
     /// How far the log had got when the sync that is under way began, and when the last one that has ended did.
     syncing: Option<Extent>,
@@ -79,17 +94,28 @@ pub struct Writer {
     news: Vec<(NodeId, News)>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Condition {
+    Kept,
+    Dropped,
+    /// It has been dropped, and a new one is to begin.
+    Mended,
+    /// A new one has begun, and has yet to sweep some columns.
+    CatchingUp,
+}
+
 /// What a sync makes durable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Extent {
     view: ViewId,
+    last_commit: Option<Link>,
     restore_points: Option<Span>,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            segment_bytes: 1 << 30,
+            segment_bytes: 128 << 20,
             least_lap_bytes: 64 << 20,
             backlog_bytes: 256 << 20,
             catch_up_bytes: 64 << 20,
@@ -105,19 +131,22 @@ impl Writer {
         let (mut sweep, last_commit) = (Sweep::default(), origin.map(Origin::link));
         sweep.logged = origin.map(|origin| origin.columns.clone()).unwrap_or_default();
         assert!(last_commit.is_none_or(|link| link.segment < first), "a segment's number is used again");
-        let base = origin.map_or(first, Origin::base);
         Self {
             me,
             tuning,
             view: None,
+            committed: Epoch(0),
             sweep,
+            condition: Condition::Kept,
+            lateness: Lateness::default(),
             segment: first,
             segment_bytes: 0,
             batch_bytes: 0,
             last_commit,
-            base,
+            base: origin.map_or(first, Origin::base),
             lap_start: first,
             new_bases: VecDeque::new(),
+            first_needed: SegmentId::default(),
             queue: VecDeque::new(),
             queued_bytes: 0,
             appended: None,
@@ -134,13 +163,19 @@ impl Writer {
     /// A view begins, after the commit that it starts from.
     pub fn enter_view(&mut self, view: &Arc<View>, shards: usize) {
         assert!(self.last_commit.is_none_or(|last| last.point.view < view.id), "views come in order");
+        self.committed = view.resume.as_ref().map_or(Epoch(0), |resume| resume.epoch);
         self.sweep.enter_view(view, self.me, shards);
         self.spans.forget_before(view);
-        match self.view.replace(view.clone()) {
-            Some(_) => _ = self.append(Record::View(view.clone())),
-            None => self.begin_segment(),
+        if self.view.replace(view.clone()).is_some() {
+            self.append(Record::View(view.clone()));
+        } else {
+            self.begin_segment();
+            self.free_after_next_commit();
         }
         self.batch_bytes = 0;
+        if self.lateness.has(self.me) {
+            self.tell_all(News::Late(self.lateness.changes_of(self.me)));
+        }
     }
 
     /// Deltas of the epoch that is being staged, whether this node has made them or received them.
@@ -151,7 +186,7 @@ impl Writer {
 
     /// The rows to sweep next in a shard that is about to be staged.
     pub fn poll_sweep(&self, shard: usize) -> Option<Request> {
-        self.sweep.poll(shard)
+        if self.is_dropped() { None } else { self.sweep.poll(shard) }
     }
 
     /// The answer to that.
@@ -165,37 +200,17 @@ impl Writer {
 
     /// An epoch has committed, and has left this node so much of the guest besides memory.
     pub fn handle_commit(&mut self, epoch: Epoch, state: impl IntoIterator<Item = Vec<u8>>) {
-        let point = Point { view: self.view().id, epoch };
         let is_next = self.last_commit.is_none_or(|last| last.point.epoch.next() == epoch);
         assert!(is_next, "the log has missed a commit before epoch {epoch}");
-        let state_bytes: usize = state.into_iter().map(|part| self.append(Record::State(part))).sum();
-        let other_bytes = std::mem::take(&mut self.batch_bytes) + state_bytes;
-        let has_lapped = self.sweep.handle_commit(other_bytes, &self.tuning);
-        if has_lapped {
-            self.base = self.lap_start;
-            self.new_bases.push_back((point, self.base));
-        }
-
-        let span = self.appended.filter(|span| span.last.view == point.view);
-        let base = self.sweep.has_slabs().then_some(self.base);
-        assert!(base.is_some() || span.is_none(), "a log has lost a slab within a view");
-        if base.is_some() {
-            self.appended = Some(Span { first: span.map_or(epoch, |span| span.first), last: point });
-        }
-        self.append(Record::Commit(Commit {
-            point,
-            base,
-            columns: self.sweep.logged.clone(),
-            mark: self.mark,
-        }));
-        self.last_commit = Some(Link { segment: self.segment, point });
-
-        if has_lapped || self.segment_bytes >= self.tuning.segment_bytes {
-            self.segment = self.segment.next();
-            self.begin_segment();
-        }
-        if has_lapped {
-            self.lap_start = self.segment;
+        self.committed = epoch;
+        match self.condition {
+            Condition::Kept | Condition::CatchingUp => self.end_batch(state),
+            Condition::Dropped => {}
+            Condition::Mended => {
+                (self.condition, self.batch_bytes) = (Condition::CatchingUp, 0);
+                self.sweep.begin_anew();
+                self.begin_segment();
+            }
         }
     }
 
@@ -220,6 +235,18 @@ impl Writer {
                 self.mark = self.mark.max(mark);
                 self.free_for(self.mark);
             }
+            News::Late(changes) => self.lateness.handle_changes(from, changes),
+        }
+    }
+
+    /// Judges the disk. Call it many times a second.
+    pub fn handle_time(&mut self, now: Duration) {
+        if self.lateness.handle_time(now) {
+            self.set_late(true);
+            let is_alone = self.lateness.is_alone(self.me, self.view());
+            if is_alone && self.lateness.is_hopeless(now, self.is_behind()) {
+                self.handle_failure();
+            }
         }
     }
 
@@ -233,49 +260,112 @@ impl Writer {
         self.mark
     }
 
-    /// Whether the log has every column of its view. Until then the view is not whole, so what stands in for them is kept up to date.
+    /// That, and who is late.
+    pub fn durability(&self) -> Durability {
+        let late = self.view.as_ref().map(|view| self.lateness.members(view));
+        Durability { mark: self.mark, late: late.unwrap_or_default() }
+    }
+
+    /// Whether the log has every column of its view, or is dropped. Until then the view is not whole, so what stands in for them is
+    /// kept up to date.
     pub fn is_whole(&self) -> bool {
-        self.sweep.is_whole()
+        self.is_dropped() || self.sweep.is_whole()
     }
 
     /// Whether the next commit must wait for the disk.
     pub fn is_behind(&self) -> bool {
-        self.queued_bytes > self.tuning.backlog_bytes || !self.has_synced_view() && !planted("unnamed-folder")
+        let may_be_missing = |view: &Arc<View>| self.lateness.is_alone(self.me, view);
+        let owes_view = !self.has_synced_view() && !self.view.as_ref().is_some_and(may_be_missing);
+        !self.is_dropped()
+            && (self.queued_bytes > self.tuning.backlog_bytes || owes_view && !planted("unnamed-folder"))
     }
 
-    /// Whether every restore point so far would survive a loss of power.
-    pub fn is_synced(&self) -> bool {
-        self.view.is_none() || self.synced == Some(self.extent())
+    /// Whether the log could stand for this node's share of a held view, unless a sync has yet to decide that.
+    pub fn has_saved_share(&self) -> Option<bool> {
+        let is_restore_point = self.appended.is_some_and(|span| span.last.epoch == self.committed);
+        if is_restore_point && self.sweep.is_whole() { self.is_synced().then_some(true) } else { Some(false) }
     }
 }
 
 /// What the disk does.
 impl Writer {
-    /// The next thing to do. Call it again by [`Tuning::sync_interval`] at the latest.
+    /// The next thing to do, once the last is done. Call it again by [`Tuning::sync_interval`] at the latest.
     pub fn poll_io(&mut self, now: Duration) -> Option<Io> {
-        let is_held = self.view.as_ref()?.is_held();
-        let is_awaited = !self.has_synced_view() || self.last_synced() < self.awaited;
-        let is_due = is_held || is_awaited || now >= self.sync_began_at + self.tuning.sync_interval;
-        if is_due && self.syncing.is_none() && !self.is_synced() {
+        if self.wants_sync(now >= self.sync_began_at + self.tuning.sync_interval) {
             (self.syncing, self.sync_began_at) = (Some(self.extent()), now);
             self.queue.push_back((Io::Sync, 0));
         }
+        self.lateness.handle_step(self.queue.front().map(|_| now));
         let (io, bytes) = self.queue.pop_front()?;
         self.queued_bytes -= bytes;
         Some(io)
     }
 
+    /// Whether there is such a thing, whatever the time.
+    pub fn has_io(&self) -> bool {
+        !self.queue.is_empty() || self.wants_sync(false)
+    }
+
     /// The last [`Io::Sync`] has succeeded.
     pub fn handle_synced(&mut self) {
+        if self.is_dropped() {
+            return;
+        }
         let extent = self.syncing.take().expect("a sync is under way");
         let extent = if planted("sync-covers-later-writes") { self.extent() } else { extent };
         self.synced = Some(extent);
+        self.lateness.handle_step(None);
         if let Some(span) = extent.restore_points.filter(|span| span.last.view == self.view().id) {
             self.tell(self.view().devices, News::Synced(span));
         }
-        if planted("early-free") {
-            self.free_for(self.last_synced());
+        if self.condition == Condition::CatchingUp && self.sweep.is_whole() {
+            self.condition = Condition::Kept;
         }
+        if self.condition == Condition::Kept && self.sweep.has_slabs() {
+            self.set_late(false);
+        }
+        if planted("early-free") {
+            self.free_for(extent.restore_points.map(|span| span.last).unwrap_or_default());
+        }
+    }
+
+    /// Drops the log. Its segments stay for as long as the mark may need them.
+    pub fn handle_failure(&mut self) {
+        if self.is_dropped() {
+            return;
+        }
+        self.condition = Condition::Dropped;
+        (self.queue, self.queued_bytes) = Default::default();
+        (self.last_commit, self.appended, self.syncing, self.synced) = Default::default();
+        self.segment = self.segment.next();
+        (self.base, self.lap_start) = (self.segment, self.segment);
+        self.lateness.handle_step(None);
+        self.free_after_next_commit();
+        self.set_late(true);
+        if planted("dropped-log-freed") {
+            self.first_needed = self.base;
+        }
+    }
+
+    /// Whether the log has been dropped, and no new one has begun.
+    pub fn is_dropped(&self) -> bool {
+        matches!(self.condition, Condition::Dropped | Condition::Mended)
+    }
+
+    /// Whether it waits for [`Writer::handle_mended`].
+    pub fn awaits_mending(&self) -> bool {
+        self.condition == Condition::Dropped
+    }
+
+    /// The disk has let go of the dropped log, and can take a new one.
+    pub fn handle_mended(&mut self) {
+        assert!(self.awaits_mending(), "only a dropped log is mended");
+        self.condition = Condition::Mended;
+    }
+
+    /// The folder's segments before this one may be removed, at any time and in any order.
+    pub fn first_needed(&self) -> SegmentId {
+        self.first_needed
     }
 }
 
@@ -284,16 +374,75 @@ impl Writer {
         self.view.as_ref().expect("the node is in a view")
     }
 
+    fn end_batch(&mut self, state: impl IntoIterator<Item = Vec<u8>>) {
+        let point = Point { view: self.view().id, epoch: self.committed };
+        let state_bytes: usize = state.into_iter().map(|part| self.append(Record::State(part))).sum();
+        let other_bytes = std::mem::take(&mut self.batch_bytes) + state_bytes;
+        let has_lapped = self.sweep.handle_commit(other_bytes, &self.tuning);
+        if has_lapped {
+            self.base = self.lap_start;
+            self.new_bases.push_back((point, self.base));
+        }
+
+        let has_had_slabs = self.appended.is_some_and(|span| span.last.view == point.view);
+        assert!(self.sweep.has_slabs() || !has_had_slabs, "a log has lost a slab within a view");
+        let terms = self.terms_of_restore_point();
+        if let Some(spared) = terms {
+            self.appended = Some(Span::ending_at(point, spared, self.appended));
+        }
+        self.append(Record::Commit(Commit {
+            point,
+            base: terms.map(|_| self.base),
+            columns: self.sweep.logged.clone(),
+            mark: self.mark,
+            spared: terms.flatten(),
+        }));
+        self.last_commit = Some(Link { segment: self.segment, point });
+
+        if has_lapped || self.segment_bytes >= self.tuning.segment_bytes {
+            self.segment = self.segment.next();
+            self.begin_segment();
+        }
+        if has_lapped {
+            self.lap_start = self.segment;
+        }
+    }
+
+    /// Whom this commit spares, if it is a restore point. Beside a late member that cannot be spared it is none: that one's folder may
+    /// look missing, and a recovery would then fail at this commit, although the mark is older.
+    fn terms_of_restore_point(&self) -> Option<Option<NodeId>> {
+        let view = self.view();
+        let can_spare = |node: NodeId| {
+            let has_copy = view.replicas.iter().any(|replica| replica.seeded && replica.node != node);
+            let has_columns =
+                self.sweep.can_do_without_a_folder(view, self.me) || planted("spared-in-repair");
+            self.lateness.is_alone(node, view) && has_copy && has_columns
+        };
+        match self.lateness.members(view)[..] {
+            _ if !self.sweep.has_slabs() => None,
+            [] => Some(None),
+            [late] if late == self.me => Some(None),
+            [late] if can_spare(late) => Some(Some(late)),
+            _ => planted("restore-point-beside-late-log").then_some(None),
+        }
+    }
+
     fn extent(&self) -> Extent {
-        Extent { view: self.view().id, restore_points: self.appended }
+        Extent { view: self.view().id, last_commit: self.last_commit, restore_points: self.appended }
+    }
+
+    fn is_synced(&self) -> bool {
+        self.synced == Some(self.extent())
+    }
+
+    fn wants_sync(&self, is_time: bool) -> bool {
+        let Some(view) = self.view.as_ref().filter(|_| !self.is_dropped()) else { return false };
+        let is_awaited = view.is_held() || !self.has_synced_view() || self.mark < self.awaited;
+        (is_time || is_awaited || self.lateness.has(self.me)) && self.syncing.is_none() && !self.is_synced()
     }
 
     fn has_synced_view(&self) -> bool {
         self.synced.map(|synced| synced.view) == self.view.as_ref().map(|view| view.id)
-    }
-
-    fn last_synced(&self) -> Point {
-        self.synced.and_then(|synced| synced.restore_points).map(|span| span.last).unwrap_or_default()
     }
 
     fn begin_segment(&mut self) {
@@ -303,6 +452,9 @@ impl Writer {
     }
 
     fn append(&mut self, record: Record) -> usize {
+        if self.is_dropped() {
+            return 0;
+        }
         let bytes = record.bytes();
         self.segment_bytes += bytes;
         self.queued_bytes += bytes;
@@ -310,10 +462,20 @@ impl Writer {
         bytes
     }
 
+    /// What lies before the base is of an earlier log, which has no later commit than the last.
+    fn free_after_next_commit(&mut self) {
+        self.new_bases.push_back((Point { view: self.view().id, epoch: self.committed.next() }, self.base));
+    }
+
     fn free_for(&mut self, mark: Point) {
-        let passed = std::iter::from_fn(|| self.new_bases.pop_front_if(|(point, _)| *point <= mark));
-        if let Some((_, base)) = passed.last() {
-            self.queue.push_back((Io::FreeBefore(base), 0));
+        while let Some((_, base)) = self.new_bases.pop_front_if(|(point, _)| *point <= mark) {
+            self.first_needed = self.first_needed.max(base);
+        }
+    }
+
+    fn set_late(&mut self, is_late: bool) {
+        if self.lateness.has(self.me) != is_late {
+            self.tell_all(News::Late(self.lateness.changes_of(self.me) + 1));
         }
     }
 

@@ -14,6 +14,7 @@ use spanvm_units::{Epoch, NodeId, PageNumber};
 use super::effects::DeviceWiring;
 use super::{Dispatcher, Share};
 use crate::checkpoint::Kept;
+use crate::devices::Devices;
 use crate::memory::LastingMemory;
 use crate::wire::Refused;
 
@@ -57,6 +58,12 @@ impl Dispatcher {
         {
             log.tell(&*self.node.cx.host, |log| log.handle_output(epoch));
         }
+    }
+
+    /// Whether this node has the devices, or is about to, and they have had no mark in this view.
+    pub fn awaits_first_mark(&self) -> bool {
+        let is_here = self.node.cx.redo.is_some() && self.view().devices == self.node.id;
+        is_here && self.devices.as_ref().is_none_or(Devices::awaits_first_mark)
     }
 
     /// A mark of an earlier view lets nothing go, since this one's devices know only its first commit.
