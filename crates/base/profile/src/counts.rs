@@ -82,6 +82,7 @@ counts! {
     LeaseRequests "lease_requests" "Leases on extents that this node asked for",
     BlankReads "blank_reads" "Pages that a lease let a slice read as zeros",
     Drafts "drafts" "Pages that a sole lease let a slice write, with no grant",
+    FilledPages "filled_pages" "Those of them that were filled in order with any data, on credit",
     RepeatedPages "repeated_pages" "Those of them that went home as part of a run",
     ShedFrames "shed_frames" "Frames of home pages that were freed because they held only zeros",
     RepairBytesSent "repair_bytes_sent" "Bytes of this node's pages that other nodes have read, to rebuild slabs or fill parity",

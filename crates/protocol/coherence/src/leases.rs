@@ -8,7 +8,9 @@
 //! - A request to read, or for a lease, waits until a sole lease has come back. The extent is then *shared*, as it is after any request to read:
 //!   there is no sole lease on it for the rest of the view. So nobody holds a page of an extent that has one.
 //! - A lease goes back only when no vCPU *uses* it, and a sole one has one user at a time. What that wrote is sent before its use ends.
-//! - Only those two events recall a lease, so a vCPU that waits for an answer goes on after the third at the latest.
+//! - A *guess* asks for a lease ahead of need, and recalls none. A sole lease that a guess has won, and under which nothing has been written, may pass to
+//!   one node that needs it, and the extent is then not shared.
+//! - Only those three events recall a lease, so a vCPU that asks for itself goes on after the fourth answer at the latest.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -31,6 +33,10 @@ pub struct Extent {
 pub enum LeaseMessage {
     /// The sender wants a lease.
     Request(Access),
+    /// The same, unless another node has a sole one.
+    Guess(Access),
+    /// Another node has.
+    Taken,
     /// It has one, which may allow less.
     Grant(Access),
     /// It will never have one.
@@ -50,6 +56,8 @@ pub enum LeaseAction {
     Close(Extent),
     /// The same for a sole lease.
     Share(Extent),
+    /// This node should make no more guesses at the extent.
+    StopGuessing(Extent),
     /// This node now has this lease on the extent, or has asked for it.
     Hold(Extent, Option<Access>),
     /// A vCPU's request has been answered.
@@ -93,11 +101,12 @@ struct Held {
 struct Given {
     holders: BTreeSet<NodeId>,
     is_sole: bool,
+    is_guess: bool,
     /// Whether somebody has written the extent, or asked to.
     is_closing: bool,
-    /// The pages that somebody waits for, and the nodes that wait for a lease. The leases have been recalled if there are any.
+    /// The pages that somebody waits for, and the nodes that wait for a lease, with their offers. The leases have been recalled if there are any.
     wanted: BTreeSet<PageNumber>,
-    askers: BTreeSet<NodeId>,
+    askers: BTreeMap<NodeId, Access>,
 }
 
 type Out = Vec<LeaseAction>;
@@ -105,7 +114,7 @@ type Out = Vec<LeaseAction>;
 impl LeaseMessage {
     /// Whether it goes to the extent's home. The others come from there.
     pub fn is_for_home(self) -> bool {
-        matches!(self, Self::Request(_) | Self::Release)
+        matches!(self, Self::Request(_) | Self::Guess(_) | Self::Release)
     }
 }
 
@@ -122,14 +131,15 @@ impl Leases {
     }
 
     /// Asks for a lease, unless this node has. The request may wait at the home while later messages pass it, and so is sent even to this node.
-    pub fn ask(&mut self, extent: Extent, access: Access, out: &mut Out) {
+    pub fn ask(&mut self, extent: Extent, access: Access, is_guess: bool, out: &mut Out) {
         if self.held(extent).is_some() {
             return;
         }
         let (is_granted, waiters, users, is_ending, is_closing) = Default::default();
         self.held.insert(extent.first, Held { access, is_granted, waiters, users, is_ending, is_closing });
         out.push(LeaseAction::Hold(extent, Some(access)));
-        out.push(LeaseAction::Send(extent.home, extent, LeaseMessage::Request(access)));
+        let request = if is_guess { LeaseMessage::Guess(access) } else { LeaseMessage::Request(access) };
+        out.push(LeaseAction::Send(extent.home, extent, request));
     }
 
     /// A vCPU wants to use a lease.
@@ -168,9 +178,10 @@ impl Leases {
     fn handle_answer(
         &mut self,
         extent: Extent,
-        grant: Option<Access>,
+        answer: LeaseMessage,
         out: &mut Out,
     ) -> Result<(), Violation> {
+        let grant = if let LeaseMessage::Grant(access) = answer { Some(access) } else { None };
         let asked = self.held.get_mut(&extent.first).filter(|it| !it.is_granted && grant <= Some(it.access));
         let held = asked.ok_or(Violation::NotRequested(extent.first))?;
         let waiters = std::mem::take(&mut held.waiters);
@@ -182,7 +193,8 @@ impl Leases {
                 self.release_if_due(extent, out);
             }
             None => {
-                held.is_closing = true;
+                held.is_closing |= answer == LeaseMessage::Refusal;
+                out.push(LeaseAction::StopGuessing(extent));
                 self.forget(extent, out);
             }
         }
@@ -257,9 +269,11 @@ impl Leases {
         out: &mut Out,
     ) -> Result<(), Violation> {
         match message {
-            LeaseMessage::Request(access) => self.answer(extent, from, offer.min(Some(access)), out),
-            LeaseMessage::Grant(access) => self.handle_answer(extent, Some(access), out)?,
-            LeaseMessage::Refusal => self.handle_answer(extent, None, out)?,
+            LeaseMessage::Request(access) => self.answer(extent, from, offer.min(Some(access)), false, out),
+            LeaseMessage::Guess(access) => self.answer(extent, from, offer.min(Some(access)), true, out),
+            LeaseMessage::Grant(_) | LeaseMessage::Taken | LeaseMessage::Refusal => {
+                self.handle_answer(extent, message, out)?
+            }
             // If a release has crossed it, there is no lease, or only a request for the next.
             LeaseMessage::Recall => self.give_back(extent, out),
             LeaseMessage::Release => self.handle_release(from, extent, out)?,
@@ -267,19 +281,21 @@ impl Leases {
         Ok(())
     }
 
-    fn answer(&mut self, extent: Extent, to: NodeId, offer: Option<Access>, out: &mut Out) {
+    fn answer(&mut self, extent: Extent, to: NodeId, offer: Option<Access>, is_guess: bool, out: &mut Out) {
         let is_closing = self.given.get(&extent.first).is_some_and(|given| given.is_closing);
         let Some(offer) = offer.filter(|_| !is_closing) else {
             return self.tell(to, extent, LeaseMessage::Refusal, out);
         };
         let given = self.given.entry(extent.first).or_default();
-        if given.is_sole {
+        if given.is_sole && is_guess {
+            return self.tell(to, extent, LeaseMessage::Taken, out);
+        } else if given.is_sole {
             given.recall(self.me, extent, out);
-            given.askers.insert(to);
+            given.askers.insert(to, offer);
             return self.give_back(extent, out);
         }
         let access = if given.holders.is_empty() { offer } else { Access::Read };
-        given.is_sole = access == Access::Write;
+        (given.is_sole, given.is_guess) = (access == Access::Write, is_guess);
         given.holders.insert(to);
         self.tell(to, extent, LeaseMessage::Grant(access), out);
     }
@@ -291,12 +307,19 @@ impl Leases {
             return Ok(());
         }
         let given = self.given.remove(&extent.first).expect("it was just there");
-        match given.is_closing {
-            true => out.push(LeaseAction::Close(extent)),
-            false => out.extend(given.is_recalled().then_some(LeaseAction::Share(extent))),
-        }
-        for asker in given.askers {
-            self.answer(extent, asker, (!given.is_closing).then_some(Access::Read), out);
+        let passes_on = given.is_guess
+            && given.askers.len() == 1 && given.wanted.is_empty();
+        let most = if given.is_closing {
+            out.push(LeaseAction::Close(extent));
+            None
+        } else if passes_on {
+            Some(Access::Write)
+        } else {
+            out.extend(given.is_recalled().then_some(LeaseAction::Share(extent)));
+            Some(Access::Read)
+        };
+        for (asker, offer) in given.askers {
+            self.answer(extent, asker, most.min(Some(offer)), false, out);
         }
         out.extend(given.wanted.into_iter().map(LeaseAction::Admit));
         Ok(())

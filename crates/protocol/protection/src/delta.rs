@@ -8,7 +8,7 @@
 //! ```
 //!
 //! So one changed byte takes 11, and a whole page 4,168. Deltas of a page may be applied in any order.
-//! A repair may also send a full page *verbatim*, behind a mask of no lines, which takes no work to make or to check.
+//! A page that is new and full, or that a repair reads, may also go *verbatim*, behind a mask of no lines, which takes no work to make or to check.
 //! If all lines differ alike, such a mask may be followed by just one of them, which is *repeated*.
 //!
 //! This file is part of the wire format: see `make protocol`.
@@ -30,6 +30,8 @@ const DENSE: u8 = 0;
 pub(crate) const VERBATIM: [u8; 8] = [0; 8];
 /// A page with more words that are zero is worth the work of leaving them out.
 const MOST_VERBATIM_ZEROS: usize = PAGE_BYTES / 8 / 4;
+/// The same for bytes, of a change that may go either way.
+const MOST_DENSE_ZEROS: usize = PAGE_BYTES / 4;
 /// Picking out more bytes than this would save little room, and take long.
 const MOST_SPARSE_BYTES: u8 = 24;
 
@@ -60,6 +62,15 @@ impl Delta {
     pub(crate) fn compare(&mut self, old: Option<Frame>, new: Option<Frame>) {
         self.0.clear();
         (0..PAGE_LINES).for_each(|number| self.push(number, &difference(old, number, &line_of(new, number))));
+    }
+
+    /// Becomes a frame's difference from zero, verbatim, if no other form would be much shorter. Nothing may be writing it.
+    pub(crate) fn take_if_dense(&mut self, frame: Frame) -> bool {
+        self.0.resize(VERBATIM.len() + PAGE_BYTES, 0);
+        let (mask, page) = self.0.split_at_mut(VERBATIM.len());
+        mask.copy_from_slice(&VERBATIM);
+        frame.read(0, page);
+        is_dense(page) && page[LINE_BYTES..] != page[..PAGE_BYTES - LINE_BYTES]
     }
 
     /// Becomes the difference between a frame and what is to replace its content.
@@ -175,6 +186,13 @@ pub(crate) fn check(delta: &[u8]) -> Result<(), Violation> {
 
 pub(crate) fn is_best_verbatim(page: &[u8]) -> bool {
     page.as_chunks().0.iter().filter(|&&word| u64::from_ne_bytes(word) == 0).count() <= MOST_VERBATIM_ZEROS
+}
+
+/// Whether few of a page's bytes are zero.
+pub(crate) fn is_dense(page: &[u8]) -> bool {
+    // Sums that fit a byte are made many at a time.
+    let zeros = |part: &[u8; 128]| usize::from(part.iter().map(|&byte| u8::from(byte == 0)).sum::<u8>());
+    page.as_chunks().0.iter().map(zeros).sum::<usize>() <= MOST_DENSE_ZEROS
 }
 
 fn verbatim(delta: &[u8]) -> Option<&PageBytes> {

@@ -54,6 +54,9 @@ impl Store {
 
     /// Gives a page new content, in an epoch.
     pub fn overwrite(&mut self, page: PageNumber, epoch: Epoch, content: &PageBytes) {
+        if self.frame(page).is_none() && delta::is_dense(content) {
+            self.keep_snapshot(page, epoch);
+        }
         let (frame, age) = (self.touch(page), self.age_of_write(page, epoch));
         self.undo[age].overwrite(page, frame, content, &self.pool);
     }
@@ -115,7 +118,10 @@ impl Store {
     /// Returns how many bytes it went through.
     pub fn find_change(&self, page: PageNumber, scratch: &mut Scratch) -> usize {
         if let Some(&old) = self.undo[0].snapshots.get(&page) {
-            self.compare(old, page, &self.undo[1..], scratch);
+            let is_new = old.is_none() && !self.undo[1].may_have_changed(page);
+            if !self.frame(page).is_some_and(|frame| is_new && scratch.sum.take_if_dense(frame)) {
+                self.compare(old, page, &self.undo[1..], scratch);
+            }
             return PAGE_BYTES;
         }
         self.undo[0].deltas.read(page, &mut scratch.sum);

@@ -68,9 +68,9 @@ pub(crate) struct Stamp {
 pub(crate) enum Message<'a> {
     Coherence(PageNumber, #[serde(borrow)] Coherence<'a>),
     Store(PageNumber, spanvm_protection::Message),
-    /// For a home: the sender has little room left for writing its dormant copies.
+    /// For a home: the sender has little room left for writing its dormant copies, or its drafts.
     CreditWanted,
-    /// The answer, in pages.
+    /// The answer, in pages. It may wait for the next epoch.
     Credit(u16),
     /// About the extent that starts at this page.
     Lease(PageNumber, spanvm_coherence::LeaseMessage),
@@ -171,7 +171,12 @@ pub(crate) enum Draft<'a> {
         pages: u16,
         line: LineWords,
     },
-    Page(#[serde(borrow)] Content<'a>),
+    /// One page, for which the sender may have spent credit.
+    Page {
+        #[serde(borrow)]
+        content: Content<'a>,
+        is_paid: bool,
+    },
 }
 
 /// A step of a delegation.

@@ -5,6 +5,8 @@
 
 use std::collections::VecDeque;
 
+use spanvm_units::PageNumber;
+
 const NEAR_EXTENTS: i32 = 8;
 const TRAIL_EXTENTS: usize = 128;
 /// A stream that comes to an extent of which nothing is known waits for the answer, so it asks about several.
@@ -39,27 +41,54 @@ pub fn for_stream(is_rising: bool) -> impl Iterator<Item = i32> {
 }
 
 /// How drafts have fared in one extent. A page that is *mixed*, and so repeats no line, is likely to be wanted back.
-#[derive(Default)]
+///
+/// The exception is a *fill*, which goes in order through memory that has just been cleared. If its pages are wanted back, that costs
+/// each of them one fetch, and fetching them blank would have cost as much.
+#[derive(Clone, Copy, Default)]
 pub struct Drafting {
     mixed_pages: usize,
     returns: usize,
+    is_cleared: bool,
+    last: Option<PageNumber>,
+}
+
+/// Whether to draft a page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Terms {
+    /// It should be fetched.
+    Refused,
+    /// It is likely to take next to no undo, or is one of a few.
+    Free,
+    /// It continues a fill.
+    OnCredit,
 }
 
 impl Drafting {
-    /// Says whether to draft another page.
-    pub fn on_page(&mut self, follows_mixed: bool) -> bool {
-        (self.mixed_pages, self.returns) = (self.mixed_pages + usize::from(follows_mixed), 0);
-        self.mixed_pages <= MOST_MIXED_PAGES
+    /// A vCPU clears one of the extent's pages.
+    pub fn on_clear(&mut self) {
+        self.is_cleared = true;
     }
 
-    /// Says whether to draft the last page again.
-    pub fn on_return(&mut self) -> bool {
-        self.returns += 1;
-        self.returns <= MOST_RETURNS && self.mixed_pages <= MOST_MIXED_PAGES
+    /// It comes to another page.
+    pub fn on_page(&mut self, page: PageNumber, follows_mixed: bool) -> Terms {
+        let is_in_order = self.last.replace(page).is_some_and(|last| last.0.abs_diff(page.0) == 1);
+        let fills = follows_mixed && is_in_order && self.is_cleared;
+        (self.mixed_pages, self.returns) = (self.mixed_pages + usize::from(follows_mixed && !fills), 0);
+        self.unless_wanted_back(if fills { Terms::OnCredit } else { Terms::Free })
     }
 
-    /// A slice has left so many pages mixed. The last may be only half filled.
+    /// It comes back to the last page, in another slice.
+    pub fn on_return(&mut self, page: PageNumber) -> Terms {
+        (self.last, self.returns) = (Some(page), self.returns + 1);
+        self.unless_wanted_back(Terms::Free)
+    }
+
+    /// A slice has left so many pages mixed, and has not paid for them. The last may be only half filled.
     pub fn on_slice(&mut self, mixed_pages: usize) {
         self.mixed_pages = self.mixed_pages.max(mixed_pages.saturating_sub(1));
+    }
+
+    fn unless_wanted_back(&self, terms: Terms) -> Terms {
+        if self.returns <= MOST_RETURNS && self.mixed_pages <= MOST_MIXED_PAGES { terms } else { Terms::Refused }
     }
 }

@@ -9,7 +9,7 @@ use spanvm_units::{GuestTime, NodeId, View};
 
 use crate::lending::KernelStalls;
 use crate::{
-    Activity, Arrangement, Course, FarSteering, Grouping, Offer, Placement, Steering, Switches, Tally,
+    Activity, Arrangement, Course, FarSteering, FillSteering, Grouping, Offer, Placement, Steering, Switches, Tally,
     WINDOW_TICKS,
 };
 
@@ -54,6 +54,7 @@ struct Tallies {
     last: Tally,
     steering: Steering,
     far: FarSteering,
+    fill: FillSteering,
     grouping: Grouping,
     /// Where the vCPUs are to be after the next cut.
     next: Placement,
@@ -161,9 +162,10 @@ impl Placer {
         if ended_with_move {
             return tally;
         }
-        let Tallies { steering, far, grouping, next, lender, .. } = tallies;
+        let Tallies { steering, far, fill, grouping, next, lender, .. } = tallies;
         let noted = steering.note(tally);
         let course = far.handle_tally(noted, steering.keeps_gathered(&noted));
+        let course = fill.handle_tally(tally).then_some(Course::Spread).or(course);
         if self.switches.shuffles {
             grouping.shuffle(tally.elapsed);
         } else if grouping.handle_epoch(

@@ -107,6 +107,8 @@ pub struct Tally {
     pub lost_chunks: u64,
     /// How many were voted on, lost or not.
     pub voted_chunks: u64,
+    /// How many new pages were filled in order.
+    pub filled_pages: u64,
     /// The best node to gather on, if any will have them.
     pub offer: Option<Offer>,
     /// What the node with the devices offers.
@@ -214,6 +216,7 @@ impl Tally {
         self.rented_pages = self.rented_pages.max(other.rented_pages);
         self.lost_chunks = self.lost_chunks.saturating_add(other.lost_chunks);
         self.voted_chunks = self.voted_chunks.saturating_add(other.voted_chunks);
+        self.filled_pages = self.filled_pages.saturating_add(other.filled_pages);
         self.offer = self.offer.max(other.offer);
         self.devices_offer = self.devices_offer.max(other.devices_offer);
         self.is_link_slow |= other.is_link_slow;

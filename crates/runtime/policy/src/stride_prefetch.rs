@@ -5,6 +5,9 @@
 //! behind it, so at most half of what it fetches is wasted, and it asks for many at once, so that messages batch.
 //!
 //! A stream may also *stride* over a few pages at each step, as a walk through large records does. That takes more to start.
+//!
+//! A program's next huge page may lie anywhere. So a stream that has come to the end of one *jumps* to the start of the next that its vCPU
+//! waits for. It then asks for nothing beyond a huge page, which is likely to be another thread's, until it has run straight on twice.
 
 use spanvm_units::{Access, PageNumber};
 
@@ -15,6 +18,8 @@ const REMEMBERED_WAITS: usize = 128;
 const PAGES_TO_START: i32 = 3;
 const STRIDES_TO_START: i32 = 5;
 const LONGEST_STRIDE: u32 = 16;
+const HUGE_PAGE_PAGES: u32 = 512;
+const CROSSINGS_AFTER_JUMP: u8 = 2;
 /// The most pages that one stream is ahead, and that a node's vCPUs are if each follows one.
 const WIDEST_WINDOW: usize = 128;
 const MOST_AHEAD_PER_NODE: usize = 2560;
@@ -40,6 +45,8 @@ struct Stream {
     /// How many further pages have been asked for, and for what.
     ahead: u32,
     asked: Access,
+    /// How often it must yet run straight into the next huge page.
+    doubts: u8,
 }
 
 impl Default for Streams {
@@ -69,6 +76,10 @@ impl Streams {
         if self.streams.first().is_some_and(|stream| stream.page == page) {
             return true;
         }
+        if let Some(position) = self.streams.iter_mut().position(|stream| stream.jump(page, access)) {
+            self.streams[..=position].rotate_right(1);
+            return true;
+        }
         let was_waited_for =
             |other: PageNumber| self.waited_for[other.index() % REMEMBERED_WAITS] == Some(other);
         let leads_here = |step: &i32| {
@@ -79,10 +90,8 @@ impl Streams {
             strides.into_iter().filter(|stride| (2..=LONGEST_STRIDE).contains(&stride.unsigned_abs()));
         let Some(step) = [1, -1].into_iter().chain(strides).find(leads_here) else { return false };
         self.streams.truncate(STREAMS - 1);
-        self.streams.insert(
-            0,
-            Stream { page, used: access, step, behind: PAGES_TO_START as u32, ahead: 0, asked: access },
-        );
+        let behind = PAGES_TO_START as u32;
+        self.streams.insert(0, Stream { page, used: access, step, behind, ahead: 0, asked: access, doubts: 0 });
         true
     }
 
@@ -91,7 +100,8 @@ impl Streams {
         let Some(stream) = self.streams.first_mut() else { return };
         let window = stream.behind.min(widest(stream.asked));
         if stream.ahead <= window / 2 {
-            let asked = (stream.ahead + 1..=window)
+            let most = if stream.doubts > 0 { window.min(stream.pages_left_at(stream.page)) } else { window };
+            let asked = (stream.ahead + 1..=most)
                 .take_while(|&pages| ask((beside(stream.page, stream.step * pages as i32), stream.asked)));
             stream.ahead += asked.count() as u32;
         }
@@ -110,8 +120,26 @@ impl Stream {
         let expected = self.used.max(access);
         self.ahead = if expected > self.asked { 0 } else { self.ahead.saturating_sub(pages) };
         self.behind = self.behind.saturating_add(pages.min(1));
+        self.doubts = self.doubts.saturating_sub((distance > self.pages_left_at(self.page)).into());
         (self.page, self.used, self.asked) = (page, if pages == 0 { expected } else { access }, expected);
         true
+    }
+
+    /// Moves on to a page at the start of a huge page, if it is at the end of one.
+    fn jump(&mut self, page: PageNumber, access: Access) -> bool {
+        let jumps = self.step.abs() == 1
+            && self.pages_left_at(self.page) == 0
+            && self.pages_left_at(page) == HUGE_PAGE_PAGES - 1;
+        if jumps {
+            let asked = self.used.max(access);
+            *self = Self { page, used: access, ahead: 0, asked, doubts: CROSSINGS_AFTER_JUMP, ..*self };
+        }
+        jumps
+    }
+
+    /// How many pages of a huge page lie beyond one, in its direction.
+    fn pages_left_at(&self, page: PageNumber) -> u32 {
+        (if self.step > 0 { !page.0 } else { page.0 }) % HUGE_PAGE_PAGES
     }
 }
 

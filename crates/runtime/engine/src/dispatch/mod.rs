@@ -128,10 +128,10 @@ impl Dispatcher {
                 chunk::handle_answer(self, from, (HolderId(node.id, vcpu), ticket), answer)
             }
             Message::CreditWanted => {
-                self.memory.give_credit(node, from);
+                self.memory(|memory| memory.give_credit(from));
                 Ok(())
             }
-            Message::Credit(pages) => self.memory.handle_credit(from, pages),
+            Message::Credit(pages) => self.memory(|memory| memory.handle_credit(from, pages)),
             Message::Draft(first, draft) => {
                 self.memory(|memory| memory.handle_draft(from, stamp.epoch, first, draft))
             }

@@ -358,7 +358,7 @@ impl GuestMemory for SliceMemory<'_> {
     fn handle_miss(&mut self, mut miss: Miss) -> Advice {
         if self.leases.blocked == Some(miss.page) {
             let vcpu = self.guest.vcpus.id_in(self.slot);
-            let must_wait = self.guest.memory(|memory| memory.await_lease(miss.page, vcpu));
+            let must_wait = self.guest.memory(|memory| memory.await_lease(miss.page, &self.leases, vcpu));
             return *self.advice.insert(if must_wait { Advice::AwaitLease } else { Advice::Retry });
         }
         if let Some(conflicts) = &mut self.conflicts {

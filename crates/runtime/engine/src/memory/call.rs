@@ -394,6 +394,7 @@ impl Call<'_> {
         self.in_shard(shard, |_| ());
         if shard == 0 {
             self.admit_fills();
+            self.give_overdue_credit();
         }
         self.memory.shards_to_cross.fetch_sub(1, SeqCst) == 1
     }

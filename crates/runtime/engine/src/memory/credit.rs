@@ -1,70 +1,131 @@
-//! Room for undo that a node has been given in advance, so that the first write to a copy takes no round trip.
+//! Room for undo that a node has been given in advance, so that a first write takes no round trip.
 //!
-//! A gathered node has no rivals, so a cut leaves its copies *dormant*: still its alone, but not to be written until
-//! their home has room. It keeps a little *credit* with each home, a page of which wakes any copy, and asks for more
-//! before that runs out. With none left, the copy is given up and asked for again, like any other.
+//! A node keeps a little *credit* with each home, and asks for more before that runs out. It has two uses.
 //!
-//! A home charges credit to the epoch that gives it. It may be spent in a later one, which a writer thus overdraws by two
-//! portions at the most.
+//! - A gathered node has no rivals, so a cut leaves its copies *dormant*: still its alone, but not to be written until their home has room.
+//!   A page of credit wakes one. With none left, the copy is given up and asked for again, like any other.
+//! - A vCPU that fills new memory in order pays a page for each [draft](super::drafts), and waits if there is none. Its node's request
+//!   follows those drafts in their lane, so credit also bounds what is in flight.
+//!
+//! A home charges credit to the epoch that gives it, and a full epoch leaves the answer to the next. Credit may be spent in a later
+//! epoch, which a writer thus overdraws by two portions at the most.
 
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::collections::BTreeSet;
 
 use rustc_hash::FxHashMap;
 use spanvm_membership::View;
-use spanvm_units::{NodeId, PageNumber};
+use spanvm_sync::Mutex;
+use spanvm_units::{NodeId, PageNumber, VcpuId};
 
-use super::undo_budget::UndoBudget;
+use super::shard::OWN_MESSAGE;
+use super::{Call, Wake};
 use crate::node::LocalNode;
 use crate::wire::{Claim, Message, Refused};
 
-/// A home gives this part of its epoch's limit at a time.
+/// A home gives this part of its epoch's limit at a time, and less where many nodes may ask.
 const PORTIONS_PER_EPOCH: usize = 8;
+const PORTIONS_PER_SPREAD_NODE: usize = 2;
 /// A few milliseconds of first writes.
 const MOST_PORTION_PAGES: usize = 256;
 
-/// A node's credit with each home.
-pub(super) struct Credits(FxHashMap<NodeId, Credit>);
+/// A node's credit with each home, and the nodes that wait for credit from it.
+pub(super) struct Credits {
+    accounts: FxHashMap<NodeId, Account>,
+    awaiting_cut: Mutex<BTreeSet<NodeId>>,
+}
 
 #[derive(Default)]
 #[repr(align(128))]
+struct Account(Mutex<Credit>);
+
+#[derive(Default)]
 struct Credit {
-    pages: AtomicUsize,
+    pages: usize,
     /// The last that came. More is asked for when less than that is left.
-    portion: AtomicUsize,
-    is_asked_for: AtomicBool,
+    portion: usize,
+    is_asked_for: bool,
+    waiters: BTreeSet<VcpuId>,
 }
 
 impl Credits {
     pub fn new(view: &View) -> Self {
-        Self(view.members.iter().map(|member| (member.id, Credit::default())).collect())
+        let accounts = view.members.iter().map(|member| (member.id, Account::default())).collect();
+        Self { accounts, awaiting_cut: Mutex::default() }
     }
 
-    /// Spends a page of the credit with a page's home, if there is any.
-    pub fn spend(&self, node: &LocalNode, page: PageNumber) -> bool {
+    /// Spends a page of the credit with a copy's home, if there is any.
+    pub fn spend_on_copy(&self, node: &LocalNode, page: PageNumber) -> bool {
         let home = node.view.home_of(page);
-        let Credit { pages, portion, is_asked_for } = &self.0[&home];
-        let had = pages.fetch_update(Relaxed, Relaxed, |pages| pages.checked_sub(1));
-        if had.unwrap_or(0) <= portion.load(Relaxed) && !is_asked_for.swap(true, Relaxed) {
-            node.send(home, Message::CreditWanted);
-        }
-        had.is_ok()
+        self.spend(home, || node.send(home, Message::CreditWanted))
     }
 
-    pub fn handle_portion(&self, home: NodeId, pages: u16) -> Result<(), Refused> {
-        let credit = &self.0[&home];
-        if !credit.is_asked_for.load(Relaxed) {
-            return Err(Refused::Misplaced("credit that was not asked for"));
+    /// Says whether credit with a home has yet to come. If so, the vCPU will be woken.
+    pub fn wait(&self, home: NodeId, vcpu: VcpuId) -> bool {
+        let credit = &mut *self.accounts[&home].0.lock();
+        let must_wait = credit.pages == 0 && credit.is_asked_for;
+        credit.waiters.extend(must_wait.then_some(vcpu));
+        must_wait
+    }
+
+    fn spend(&self, home: NodeId, ask: impl FnOnce()) -> bool {
+        let mut credit = self.accounts[&home].0.lock();
+        let had = credit.pages;
+        credit.pages = had.saturating_sub(1);
+        if had <= credit.portion && !std::mem::replace(&mut credit.is_asked_for, true) {
+            drop(credit);
+            ask();
         }
-        credit.pages.fetch_add(pages.into(), Relaxed);
-        credit.portion.store(pages.into(), Relaxed);
-        credit.is_asked_for.store(false, Relaxed);
-        Ok(())
+        had > 0
     }
 }
 
-/// The home's side: how many pages it can give a node now.
-pub(super) fn reserve_portion(node: &LocalNode, undo: &UndoBudget) -> u16 {
-    let portion = (undo.limit_pages() / PORTIONS_PER_EPOCH).clamp(1, MOST_PORTION_PAGES);
-    if undo.reserve(node, portion, Claim::Ordinary) { portion as u16 } else { 0 }
+impl Call<'_> {
+    /// Spends a page of the credit with a home, which may be this node, if there is any.
+    pub(super) fn spend_credit(&mut self, home: NodeId) -> bool {
+        let (credits, node) = (&self.memory.common.credits, self.node);
+        credits.spend(home, || match home == node.id {
+            true => self.give_credit(home),
+            false => node.send(home, Message::CreditWanted),
+        })
+    }
+
+    pub fn handle_credit(&mut self, home: NodeId, pages: u16) -> Result<(), Refused> {
+        let credit = &mut *self.memory.common.credits.accounts[&home].0.lock();
+        if pages == 0 || !std::mem::take(&mut credit.is_asked_for) {
+            return Err(Refused::Misplaced("credit that was not asked for"));
+        }
+        (credit.pages, credit.portion) = (credit.pages + usize::from(pages), pages.into());
+        self.pending.wakes.extend(std::mem::take(&mut credit.waiters).into_iter().map(Wake::Lines));
+        Ok(())
+    }
+
+    /// Gives a node a portion of this home's room for undo, now or in the next epoch.
+    pub fn give_credit(&mut self, to: NodeId) {
+        if !self.give_portion(to, Claim::Ordinary) {
+            self.memory.common.credits.awaiting_cut.lock().insert(to);
+        }
+    }
+
+    /// A new epoch answers those whom the last had no room for, whatever its limit.
+    pub(super) fn give_overdue_credit(&mut self) {
+        let waiting = std::mem::take(&mut *self.memory.common.credits.awaiting_cut.lock());
+        for to in waiting {
+            self.give_portion(to, Claim::Overdraft);
+        }
+    }
+
+    fn give_portion(&mut self, to: NodeId, claim: Claim) -> bool {
+        let (node, undo) = (self.node, &self.memory.common.undo);
+        let askers = if node.is_gathered() { 1 } else { node.view.members.len() };
+        let limit = self.memory.write_limit_pages(node).unwrap_or(usize::MAX);
+        let portions = PORTIONS_PER_EPOCH.max(PORTIONS_PER_SPREAD_NODE * askers);
+        let pages = (limit / portions).clamp(1, MOST_PORTION_PAGES);
+        let has_room = !node.is_protected() || undo.reserve(node, pages, claim);
+        match to {
+            _ if !has_room => {}
+            me if me == node.id => self.handle_credit(me, pages as u16).expect(OWN_MESSAGE),
+            peer => node.send(peer, Message::Credit(pages as u16)),
+        }
+        has_room
+    }
 }

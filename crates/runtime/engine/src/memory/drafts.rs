@@ -2,6 +2,7 @@
 //!
 //! A draft is a frame that stands for a page until the slice ends, and that no cache or directory knows of. Then one that is unchanged is dropped,
 //! those that repeat one line go home as a run, and any other goes whole. So a cut finds nothing to write back.
+//! A vCPU that goes on filling in order pays for those with [credit](super::credit), so new memory is written with no request, copy or chunk.
 //! A page that has gone home is not drafted again, but for the last. It is missed like any other, which ends the lease.
 
 use std::sync::LazyLock;
@@ -10,7 +11,8 @@ use spanvm_coherence::{Extent, LeaseUse};
 use spanvm_cpu::Lookup;
 use spanvm_memory::{Compressor, Frame, LineWords, PageBytes};
 use spanvm_planted::planted;
-use spanvm_policy::{Heuristic, lease_ahead::Drafting};
+use spanvm_policy::{Heuristic, Tally};
+use spanvm_policy::lease_ahead::{Drafting, Terms};
 use spanvm_profile::Count;
 use spanvm_units::{Access, LINE_BYTES, PAGE_BYTES, PageNumber};
 
@@ -45,8 +47,9 @@ pub(crate) struct SliceLeases {
     drafts: usize,
     /// The pages that the TLB has been given.
     pub mapped: Vec<PageNumber>,
-    /// The page that was last called missing, if that was for want of an answer or of room in this slice.
+    /// The page that was last called missing, if that was for want of an answer, of room in this slice, or of credit.
     pub blocked: Option<PageNumber>,
+    pub(super) lacks_credit: bool,
 }
 
 struct Use {
@@ -54,6 +57,8 @@ struct Use {
     /// If the lease is sole.
     sheet: Option<Sheet>,
     drafts: Vec<(PageNumber, Frame)>,
+    /// For how many of those credit has been spent.
+    paid: usize,
 }
 
 enum Found<'a> {
@@ -80,6 +85,22 @@ impl Sheet {
     fn last_if(&self, page: PageNumber) -> Option<&PageBytes> {
         self.last.as_ref().filter(|(last, _)| *last == page).map(|(_, bytes)| &**bytes)
     }
+
+    /// Whether to draft a page, after this draft of the slice. Only the home has the content of most pages that have been sent.
+    fn terms_for(&self, page: PageNumber, previous: Option<Frame>, drafting: &mut Drafting) -> Terms {
+        if self.last_if(page).is_some() {
+            return drafting.on_return(page);
+        } else if self.has_sent(page) && !planted("sent-draft-taken-for-blank") {
+            return Terms::Refused;
+        }
+        let follows_mixed = match previous {
+            Some(frame) => frame.repeated_line().is_none(),
+            None => self.last.as_ref().is_some_and(|(_, bytes)| {
+                !bytes.as_chunks::<LINE_BYTES>().0.windows(2).all(|it| it[0] == it[1])
+            }),
+        };
+        drafting.on_page(page, follows_mixed)
+    }
 }
 
 impl Use {
@@ -102,6 +123,7 @@ impl Call<'_> {
         let is_blank = match self.find_use(page, leases) {
             Found::Use(used) => {
                 let is_drafted = used.draft_of(page).is_some() && !planted("clear-of-draft-skipped");
+                used.sheet.iter_mut().for_each(|sheet| sheet.drafting.on_clear());
                 !is_drafted && !used.sheet.as_ref().is_some_and(|sheet| sheet.has_sent(page))
             }
             Found::Blocked => return None,
@@ -131,7 +153,7 @@ impl Call<'_> {
                 return Some(Lookup::Writable(frame));
             }
             Found::Use(_) if !has_room => {
-                leases.blocked = Some(page);
+                (leases.blocked, leases.lacks_credit) = (Some(page), false);
                 return Some(Lookup::Missing);
             }
             Found::Use(Use { sheet: None, .. }) => {
@@ -139,8 +161,18 @@ impl Call<'_> {
                 node.cx.host.record_blank(node.view.id, node.epoch, page);
                 Lookup::Present(*ZEROS)
             }
-            Found::Use(Use { sheet: Some(sheet), drafts, .. }) => {
-                let frame = self.begin_draft(page, sheet, drafts.last().map(|&(_, frame)| frame))?;
+            Found::Use(Use { sheet: Some(sheet), drafts, paid, extent }) => {
+                let mut drafting = sheet.drafting;
+                let terms = sheet.terms_for(page, drafts.last().map(|&(_, frame)| frame), &mut drafting);
+                if terms == Terms::OnCredit && !self.spend_credit(extent.home) {
+                    (leases.blocked, leases.lacks_credit) = (Some(page), true);
+                    return Some(Lookup::Missing);
+                }
+                (sheet.drafting, *paid) = (drafting, *paid + usize::from(terms == Terms::OnCredit));
+                if terms == Terms::Refused || node.cx.pool.is_exhausted() {
+                    return None;
+                }
+                let frame = self.begin_draft(page, sheet);
                 drafts.push((page, frame));
                 leases.drafts += 1;
                 Lookup::Writable(frame)
@@ -153,9 +185,9 @@ impl Call<'_> {
     /// Ends a slice's use of its leases, once its TLB has forgotten the [mapped](SliceLeases::mapped) pages.
     pub fn end_leases(&mut self, leases: SliceLeases) {
         assert!(leases.mapped.is_empty(), "no TLB keeps a page that a lease has served");
-        for Use { extent, mut sheet, drafts } in leases.uses {
+        for Use { extent, mut sheet, drafts, paid } in leases.uses {
             if let Some(sheet) = sheet.as_mut().filter(|_| !drafts.is_empty()) {
-                self.send_drafts(sheet, drafts);
+                self.send_drafts(sheet, drafts, paid);
             }
             self.end_lease_use(extent, sheet);
         }
@@ -169,43 +201,27 @@ impl Call<'_> {
         match (leases.uses.len() < MOST_EXTENTS).then(|| self.begin_lease_use(extent)) {
             Some((LeaseUse::Denied, _)) => Found::Nothing,
             Some((LeaseUse::Begun(_), sheet)) => {
-                leases.uses.push(Use { extent, sheet, drafts: Vec::new() });
+                leases.uses.push(Use { extent, sheet, drafts: Vec::new(), paid: 0 });
                 Found::Use(leases.uses.last_mut().expect("it was just added"))
             }
             Some((LeaseUse::Awaited, _)) | None => {
-                leases.blocked = Some(page);
+                (leases.blocked, leases.lacks_credit) = (Some(page), false);
                 Found::Blocked
             }
         }
     }
 
-    /// A frame with a page's content, unless only the home has that, or drafts do not pay here.
-    fn begin_draft(&mut self, page: PageNumber, sheet: &mut Sheet, previous: Option<Frame>) -> Option<Frame> {
-        let (node, is_again) = (self.node, sheet.last_if(page).is_some());
-        let follows_mixed = || match previous {
-            Some(frame) => frame.repeated_line().is_none(),
-            None => sheet.last.as_ref().is_some_and(|(_, bytes)| {
-                !bytes.as_chunks::<LINE_BYTES>().0.windows(2).all(|it| it[0] == it[1])
-            }),
-        };
-        let is_worthwhile = match is_again {
-            true => sheet.drafting.on_return(),
-            false => {
-                (!sheet.has_sent(page) || planted("sent-draft-taken-for-blank"))
-                    && sheet.drafting.on_page(follows_mixed())
-            }
-        };
-        if !is_worthwhile || node.cx.pool.is_exhausted() {
-            return None;
-        }
+    /// A frame with a page's content.
+    fn begin_draft(&mut self, page: PageNumber, sheet: &Sheet) -> Frame {
+        let node = self.node;
         let frame = node.cx.pool.allocate();
         frame.write(0, sheet.last_if(page).unwrap_or(&[0; PAGE_BYTES]));
         node.count(Count::Drafts, 1);
         self.record_draft(page, Some(Access::Write), frame);
-        Some(frame)
+        frame
     }
 
-    fn send_drafts(&mut self, sheet: &mut Sheet, mut drafts: Vec<(PageNumber, Frame)>) {
+    fn send_drafts(&mut self, sheet: &mut Sheet, mut drafts: Vec<(PageNumber, Frame)>, paid: usize) {
         let (last, _) = *drafts.last().expect("there is a draft");
         let (mut run, mut mixed_pages, mut kept) = (None, 0, None);
         drafts.sort_unstable_by_key(|&(page, _)| page);
@@ -220,7 +236,7 @@ impl Call<'_> {
                 let (word, bit) = Sheet::place(page);
                 sheet.sent[word] |= bit;
                 mixed_pages += usize::from(line.is_none());
-                self.add_to_run(&mut run, page, frame, line);
+                self.add_to_run(&mut run, page, frame, line, mixed_pages <= paid);
             }
             if page == last && sheet.has_sent(page) {
                 kept = Some((page, Box::new(frame.to_bytes())));
@@ -229,7 +245,11 @@ impl Call<'_> {
         }
         run.inspect(|&(first, draft)| self.send_draft(first, draft));
         sheet.last = kept;
-        sheet.drafting.on_slice(mixed_pages);
+        sheet.drafting.on_slice(mixed_pages.saturating_sub(paid));
+        if paid > 0 {
+            self.node.count(Count::FilledPages, paid as u64);
+            self.node.policy.placer.on_timesheet(Tally { filled_pages: paid as u64, ..Tally::default() });
+        }
     }
 
     /// Sends the run if the page does not continue it, and the page too if it begins none.
@@ -239,6 +259,7 @@ impl Call<'_> {
         page: PageNumber,
         frame: Frame,
         repeated: Option<LineWords>,
+        is_paid: bool,
     ) {
         if let Some((first, Draft::Run { pages, line })) = run
             && first.0 + u32::from(*pages) == page.0
@@ -250,7 +271,8 @@ impl Call<'_> {
         let next = repeated.map(|line| (page, Draft::Run { pages: 1, line }));
         std::mem::replace(run, next).inspect(|&(first, draft)| self.send_draft(first, draft));
         if repeated.is_none() {
-            self.send_draft(page, Draft::Page(Content::of(Some(frame), &mut Compressor::default())));
+            let compressor = &mut Compressor::default();
+            self.send_draft(page, Draft::Page { content: Content::of(Some(frame), compressor), is_paid });
         }
     }
 
@@ -258,7 +280,7 @@ impl Call<'_> {
         let node = self.node;
         match draft {
             Draft::Run { pages, .. } => node.count(Count::RepeatedPages, pages.into()),
-            Draft::Page(_) => node.count(Count::WriteBacks, 1),
+            Draft::Page { .. } => node.count(Count::WriteBacks, 1),
         }
         match node.view.home_of(first) {
             home if home == node.id => self.handle_draft(home, node.epoch, first, draft).expect(OWN_MESSAGE),

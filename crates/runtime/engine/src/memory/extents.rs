@@ -17,7 +17,7 @@ use spanvm_profile::Count;
 use spanvm_sync::{Level, Mutex};
 use spanvm_units::{Access, Epoch, NodeId, PageNumber, VcpuId};
 
-use super::drafts::Sheet;
+use super::drafts::{Sheet, SliceLeases};
 use super::shard::OWN_MESSAGE;
 use super::{Call, Memory, Wake};
 use crate::node::LocalNode;
@@ -25,11 +25,15 @@ use crate::wire::{Claim, Draft, Message, Refused};
 
 /// Those of a huge page, which a kernel clears all at once.
 pub(super) const MOST_EXTENT_PAGES: u32 = 512;
-/// No home has reserved undo for what is written under a sole lease, so a node keeps only the latest of those that it has used, and of those that it has not.
+/// No home has reserved undo for what is written under a sole lease, so a node keeps only the latest of those that it has used, beside some for each vCPU,
+/// and of those that it has not.
 const MOST_USED_SOLE_LEASES: usize = 64;
+const USED_SOLE_LEASES_PER_VCPU: usize = 2;
 const MOST_UNUSED_SOLE_LEASES: usize = 320;
 /// So many pages of a run take as much undo as one that is written.
 const RUN_PAGES_PER_WRITTEN_PAGE: usize = 32;
+/// A node is a *filler* in an epoch once it has sent a home this part of an extent's pages without credit.
+const FILLERS_PART: u32 = 8;
 
 /// See [`LeaseAction::Close`] and [`LeaseAction::Share`]. Neither is ever cleared.
 const CLOSED: u8 = 1;
@@ -39,6 +43,8 @@ const HELD: u8 = 4;
 const SOLE: u8 = 8;
 /// A vCPU of this node has used a lease.
 const USED: u8 = 16;
+/// See [`LeaseAction::StopGuessing`].
+const TAKEN: u8 = 32;
 
 pub(super) struct Extents {
     state: Mutex<State>,
@@ -56,17 +62,17 @@ struct State {
     unused: VecDeque<Extent>,
     used: VecDeque<Extent>,
     trail: Trail,
-    /// The last epoch in which each node has sent this home a run. A full epoch gives no sole lease: such a node waits for the next, and any other gets one for reading.
-    fillers: FxHashMap<NodeId, Epoch>,
-    awaiting_cut: Vec<(NodeId, Extent)>,
+    /// The last epoch in which each node has sent this home drafts without credit, and how many. A full epoch has a filler wait for its next sole lease.
+    unpaid: FxHashMap<NodeId, (Epoch, u32)>,
+    awaiting_cut: Vec<(NodeId, Extent, LeaseMessage)>,
 }
 
 impl Extents {
     pub fn new(node: &LocalNode) -> Self {
         let pages = MOST_EXTENT_PAGES.min(node.view.shape.slab_pages);
-        let (sheets, unused, used, trail, fillers, awaiting_cut) = Default::default();
+        let (sheets, unused, used, trail, unpaid, awaiting_cut) = Default::default();
         let state =
-            State { leases: Leases::new(node.id), sheets, unused, used, trail, fillers, awaiting_cut };
+            State { leases: Leases::new(node.id), sheets, unused, used, trail, unpaid, awaiting_cut };
         Self {
             state: Mutex::new(Level::Lines, state),
             flags: sparse_table(node.view.shape.ram_pages.div_ceil(pages) as usize),
@@ -95,6 +101,11 @@ impl Extents {
 
     pub fn is_closed(&self, page: PageNumber) -> bool {
         self.has(page, CLOSED)
+    }
+
+    /// Whether another node has been found filling a page's extent, which this one has not needed since.
+    fn is_anothers(&self, page: PageNumber) -> bool {
+        self.has(page, TAKEN) && !self.has(page, CLOSED | SHARED | HELD)
     }
 
     pub fn around(&self, node: &LocalNode, page: PageNumber) -> Extent {
@@ -149,6 +160,7 @@ impl Extents {
                 }
                 LeaseAction::Close(extent) => self.set(extent, 0, CLOSED),
                 LeaseAction::Share(extent) => self.set(extent, 0, SHARED),
+                LeaseAction::StopGuessing(extent) => self.set(extent, 0, TAKEN),
                 LeaseAction::Hold(extent, Some(Access::Write)) => self.set(extent, 0, HELD | SOLE),
                 LeaseAction::Hold(extent, Some(Access::Read)) => self.set(extent, SOLE, HELD),
                 LeaseAction::Hold(extent, None) => {
@@ -175,6 +187,18 @@ impl Memory {
 impl Call<'_> {
     /// Asks for a lease, unless this node has asked for as much, or knows that it would not get it. One that allows less goes back first.
     pub(super) fn ask_for_lease(&mut self, page: PageNumber, wanted: Access) {
+        self.ask_or_guess(page, wanted, false);
+    }
+
+    /// The same ahead of need. A shared extent has no sole lease to spare.
+    fn guess_at_lease(&mut self, page: PageNumber, wanted: Access) {
+        let extents = &self.memory.common.extents;
+        if !extents.is_anothers(page) {
+            self.ask_or_guess(page, wanted, !extents.has(page, SHARED));
+        }
+    }
+
+    fn ask_or_guess(&mut self, page: PageNumber, wanted: Access, is_guess: bool) {
         let (extents, node) = (&self.memory.common.extents, self.node);
         let access = if extents.has(page, SHARED) { Access::Read } else { wanted };
         if extents.is_closed(page) || extents.may_allow(page, access) {
@@ -189,7 +213,7 @@ impl Call<'_> {
                 return None;
             }
             node.count(Count::LeaseRequests, 1);
-            state.leases.ask(extent, access, out);
+            state.leases.ask(extent, access, is_guess, out);
             state.unused.extend((access == Access::Write).then_some(extent));
             state.unused.drain(..state.unused.len().saturating_sub(MOST_UNUSED_SOLE_LEASES)).next()
         });
@@ -207,7 +231,8 @@ impl Call<'_> {
         }
     }
 
-    /// A stream is about to come to a page. Says whether a lease may serve it, and asks for one if that is not known.
+    /// A stream is about to come to a page. Says whether it should leave that to a lease, whether this node's or another's.
+    /// Asks for one if that is not known.
     pub fn lease_for_stream(&mut self, guess @ (page, access): Guess) -> bool {
         let extents = &self.memory.common.extents;
         let is_hopeless = extents.has(page, if access == Access::Write { CLOSED | SHARED } else { CLOSED });
@@ -217,16 +242,16 @@ impl Call<'_> {
         {
             let is_rising = page.0 >> extents.bits.saturating_sub(1) & 1 == 0;
             for next in advice::for_stream(is_rising).filter_map(|distance| extents.beside(page, distance)) {
-                self.ask_for_lease(next, access);
+                self.guess_at_lease(next, access);
             }
         }
-        self.memory.is_leased(self.node, guess)
+        self.memory.is_leased(self.node, guess) || extents.is_anothers(page)
     }
 
     /// As [`Leases::begin_use`]. The user of a sole lease has its sheet meanwhile.
     pub(super) fn begin_lease_use(&mut self, extent: Extent) -> (LeaseUse, Option<Sheet>) {
         let extents = &self.memory.common.extents;
-        let (mut ahead, mut oldest) = (None, None);
+        let (node, mut ahead, mut oldest) = (self.node, None, None);
         let (begun, sheet) = self.change_leases(|state, _| {
             let begun = state.leases.begin_use(extent);
             let LeaseUse::Begun(access) = begun else { return (begun, None) };
@@ -234,7 +259,11 @@ impl Call<'_> {
             if is_sole && sheet.is_none() {
                 state.unused.retain(|&it| it != extent);
                 state.used.push_back(extent);
-                oldest = state.used.drain(..state.used.len().saturating_sub(MOST_USED_SOLE_LEASES)).next();
+                let most = MOST_USED_SOLE_LEASES + USED_SOLE_LEASES_PER_VCPU * node.vcpus().count();
+                oldest = (state.used.len() > most).then(|| state.used.pop_front()).flatten();
+            } else if is_sole && let Some(position) = state.used.iter().rposition(|&it| it == extent) {
+                state.used.remove(position);
+                state.used.push_back(extent);
             }
             if is_sole && sheet.is_none() || !extents.has(extent.first, USED) {
                 ahead = Some((access, state.trail.on_use(extent.first.0 >> extents.bits)));
@@ -245,7 +274,7 @@ impl Call<'_> {
         oldest.filter(|&oldest| oldest != extent).inspect(|&oldest| self.give_back_if_sole(oldest));
         if let Some((access, distances)) = ahead.filter(|_| self.node.policy.uses(Heuristic::Drafts)) {
             for next in distances.filter_map(|distance| extents.beside(extent.first, distance)) {
-                self.ask_for_lease(next, access);
+                self.guess_at_lease(next, access);
             }
         }
         (begun, sheet)
@@ -258,10 +287,13 @@ impl Call<'_> {
         });
     }
 
-    /// Says whether the answer about a page's lease has yet to come. If so, the vCPU will be woken as if it had asked for lines.
-    pub fn await_lease(&mut self, page: PageNumber, vcpu: VcpuId) -> bool {
+    /// Says whether the lease or the credit that a page is blocked for has yet to come. If so, the vCPU will be woken as if it had asked for lines.
+    pub fn await_lease(&mut self, page: PageNumber, leases: &SliceLeases, vcpu: VcpuId) -> bool {
         let extent = self.memory.common.extents.around(self.node, page);
-        self.change_leases(|state, _| state.leases.wait(extent, vcpu))
+        match leases.lacks_credit {
+            true => self.memory.common.credits.wait(extent.home, vcpu),
+            false => self.change_leases(|state, _| state.leases.wait(extent, vcpu)),
+        }
     }
 }
 
@@ -278,28 +310,25 @@ impl Call<'_> {
         if !node.is_ram(page) || extents.around(node, page) != extent {
             return Err(Refused::Misplaced("an extent with another home"));
         }
-        let most = match message {
-            LeaseMessage::Request(_) if extents.is_closed(page) || !self.is_untouched(extent) => None,
-            LeaseMessage::Request(Access::Write) if !self.has_room() => {
-                let mut state = extents.state.lock();
-                if state.fillers.get(&from) == Some(&node.epoch) {
-                    state.awaiting_cut.push((from, extent));
-                    return Ok(());
-                }
-                Some(Access::Read)
-            }
-            LeaseMessage::Request(access) => Some(access),
-            _ => None,
+        let (LeaseMessage::Request(wanted) | LeaseMessage::Guess(wanted)) = message else {
+            return self.offer_lease(from, extent, message, None);
         };
+        let most = (!extents.is_closed(page) && self.is_untouched(extent)).then_some(wanted);
+        if most == Some(Access::Write) && !self.has_room() {
+            let (mut state, least) = (extents.state.lock(), (1u32 << extents.bits).div_ceil(FILLERS_PART));
+            if state.unpaid.get(&from) >= Some(&(node.epoch, least)) {
+                state.awaiting_cut.push((from, extent, message));
+                return Ok(());
+            }
+        }
         self.offer_lease(from, extent, message, most)
     }
 
     /// A new epoch has room for the fills that the last had none for.
     pub(super) fn admit_fills(&mut self) {
         let waiting = std::mem::take(&mut self.memory.common.extents.state.lock().awaiting_cut);
-        for (from, extent) in waiting {
-            self.offer_lease(from, extent, LeaseMessage::Request(Access::Write), Some(Access::Write))
-                .expect("a request breaks no rule");
+        for (from, extent, request) in waiting {
+            self.offer_lease(from, extent, request, Some(Access::Write)).expect("a request breaks no rule");
         }
     }
 
@@ -329,8 +358,11 @@ impl Call<'_> {
         if last < first || !node.is_ram(last) || extents.around(node, first) != extents.around(node, last) {
             return Err(Refused::Misplaced("pages that are not of one extent"));
         }
+        let unpaid = if let Draft::Page { is_paid: true, .. } = draft { 0 } else { draft.pages() };
         self.change_leases(|state, _| {
-            state.fillers.extend(matches!(draft, Draft::Run { .. }).then_some((from, node.epoch)));
+            let (epoch, pages) = state.unpaid.entry(from).or_default();
+            let earlier = if std::mem::replace(epoch, node.epoch) == node.epoch { *pages } else { 0 };
+            *pages = earlier.saturating_add(unpaid.into());
             state.leases.handle_written(from, extents.around(node, first))
         })?;
         for page in (first.0..=last.0).map(PageNumber) {
@@ -340,8 +372,8 @@ impl Call<'_> {
                 Ok::<_, Refused>(())
             })?;
         }
-        if node.is_protected() {
-            let pages = usize::from(draft.pages()).div_ceil(RUN_PAGES_PER_WRITTEN_PAGE);
+        if node.is_protected() && unpaid > 0 {
+            let pages = usize::from(unpaid).div_ceil(RUN_PAGES_PER_WRITTEN_PAGE);
             self.memory.common.undo.reserve(node, pages, Claim::Overdraft);
         }
         Ok(())

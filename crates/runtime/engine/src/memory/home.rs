@@ -165,7 +165,7 @@ impl Home {
     /// The same for one of the pages of a draft.
     pub fn take_draft(&mut self, undo: &UndoBudget, page: PageNumber, written_in: Epoch, draft: Draft) {
         match draft {
-            Draft::Page(content) => self.take_back(undo, page, written_in, content),
+            Draft::Page { content, .. } => self.take_back(undo, page, written_in, content),
             Draft::Run { line, .. } => undo
                 .meter(&mut self.store, written_in, |store| store.take_back_repeated(page, written_in, line)),
         }

@@ -57,7 +57,7 @@ use self::shard::{Common, DEVICES, Shard};
 use self::undo_budget::UndoBudget;
 use crate::node::LocalNode;
 use crate::scheduler::{Rank, Task};
-use crate::wire::{Message, Refused};
+use crate::wire::Refused;
 
 const MOST_SHARDS: u32 = 64;
 /// What so many written lines cost an epoch, a written page does.
@@ -265,15 +265,6 @@ impl Memory {
         node.scheduler.handle_commits(self.commits.fetch_add(1, SeqCst) + 1);
         (0..self.shards.len()).for_each(|shard| node.enqueue(Task::Commit(shard), Rank::Pinning));
         self.common.undo.close(epoch)
-    }
-
-    /// Gives a node a portion of this home's room for undo, or none if the epoch is full.
-    pub fn give_credit(&self, node: &LocalNode, to: NodeId) {
-        node.send(to, Message::Credit(credit::reserve_portion(node, &self.common.undo)));
-    }
-
-    pub fn handle_credit(&self, home: NodeId, pages: u16) -> Result<(), Refused> {
-        self.common.credits.handle_portion(home, pages)
     }
 }
 

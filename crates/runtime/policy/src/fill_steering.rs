@@ -1,0 +1,42 @@
+//! Keeping the vCPUs spread while several of them [fill](crate::lease_ahead::Drafting) new memory.
+//!
+//! Every page of a fill leaves its node, so gathered vCPUs would have one link where spread ones have all. That outweighs their
+//! kernel's fights, which a full link would only prolong. Counts decide this, and nothing is tried.
+
+use spanvm_units::GuestTime;
+
+use crate::{Tally, WINDOW_TICKS};
+
+/// The guest *fills* if it runs no more instructions than this for each such page, with work for so many vCPUs.
+const MOST_INSTRUCTIONS_PER_PAGE: u64 = 20_000;
+const LEAST_ACTIVE_VCPUS: u64 = 3;
+/// A shorter fill is not worth a move. And a full epoch holds all of it up, though for less than the second of these.
+const FILL_BEFORE_SPREADING: u64 = 3 * WINDOW_TICKS;
+const LULL_BEFORE_END: u64 = 3 * GuestTime::TICKS_PER_SECOND / 2;
+
+/// Whether a fill is under way, as one node works it out. Every node is given the same tallies.
+#[derive(Debug, Default)]
+pub struct FillSteering {
+    window: Tally,
+    filled_for: u64,
+    lull: u64,
+}
+
+impl FillSteering {
+    /// Takes all nodes' tally of an epoch, and says whether the vCPUs should be spread.
+    pub fn handle_tally(&mut self, tally: Tally) -> bool {
+        self.window.extend(tally);
+        if self.window.elapsed >= WINDOW_TICKS {
+            let Tally { elapsed, instructions, active, filled_pages, .. } = std::mem::take(&mut self.window);
+            let fills = instructions < filled_pages.saturating_mul(MOST_INSTRUCTIONS_PER_PAGE)
+                && active / LEAST_ACTIVE_VCPUS >= elapsed;
+            self.lull = if fills { 0 } else { self.lull.saturating_add(elapsed) };
+            if fills {
+                self.filled_for = self.filled_for.saturating_add(elapsed);
+            } else if self.lull >= LULL_BEFORE_END {
+                self.filled_for = 0;
+            }
+        }
+        self.filled_for >= FILL_BEFORE_SPREADING
+    }
+}
