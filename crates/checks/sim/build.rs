@@ -10,6 +10,7 @@ fn main() {
     build("sweeping.elf", &["-DSWEEPS=1", "guest/guest.c"]);
     build("clearing.elf", &["-DSWEEPS=0", "-DCLEARS", "guest/guest.c"]);
     build("filling.elf", &["-DSWEEPS=0", "-DFILLS", "guest/guest.c"]);
+    build("streaming.elf", &["-DSWEEPS=0", "-DFILLS", "-DSTREAMS", "guest/guest.c"]);
     build("scattering.elf", &["-DSWEEPS=0", "-DSCATTERS", "guest/guest.c"]);
     build("exchanging.elf", &["-DSWEEPS=0", "-DEXCHANGES", "guest/guest.c"]);
     build("threads.elf", &["-DCALLS=0", "-fno-jump-tables", "guest/threads.c"]);

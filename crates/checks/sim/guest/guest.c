@@ -177,10 +177,16 @@ static volatile uint64_t *filled_page(uint64_t n) {
 
 static enum fill fill_of(uint64_t n) {
     uint64_t draw = (plan->seed + n) * 0x9e3779b97f4a7c15ul >> 60;
+#ifdef STREAMS
+    if (draw > LEFT_ALONE) return MIXED;
+#endif
     return draw <= LEFT_ALONE ? draw : plan->seed >> (n / 8 + 8) & 1;
 }
 
 static uint64_t last_value(enum fill fill, uint64_t word) {
+#ifdef STREAMS
+    if (fill == MIXED && word != ODD_WORD) return ~word;
+#endif
     return fill == ZEROS || fill > MIXED ? 0 : fill == MIXED && word == ODD_WORD ? 5 : (fill & 1) << 20 | word % 8;
 }
 

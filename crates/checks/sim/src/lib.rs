@@ -139,6 +139,8 @@ pub struct Coverage {
     pub blank_reads: u64,
     /// Pages that went home as part of a run.
     pub repeated_pages: u64,
+    /// Pages that were drafted on credit.
+    pub filled_pages: u64,
     /// Compressed copies that were decompressed for a slice.
     pub temporary_frames: u64,
     /// And for good.
@@ -258,6 +260,7 @@ impl std::ops::AddAssign for Coverage {
         self.skipped_clears += other.skipped_clears;
         self.blank_reads += other.blank_reads;
         self.repeated_pages += other.repeated_pages;
+        self.filled_pages += other.filled_pages;
         self.credited_writes += other.credited_writes;
         self.temporary_frames += other.temporary_frames;
         self.promotions += other.promotions;

@@ -22,6 +22,7 @@ const GUEST_CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/guest.bin"))
 const SWEEPING_CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/sweeping.bin"));
 const CLEARING_CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/clearing.bin"));
 const FILLING_CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/filling.bin"));
+const STREAMING_CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/streaming.bin"));
 const SCATTERING_CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/scattering.bin"));
 const EXCHANGING_CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/exchanging.bin"));
 const SLAB_PAGES: u32 = 4;
@@ -110,6 +111,8 @@ pub enum Work {
     Exchanging,
     /// As `mixed`, with new memory that is filled with zeros and patterns, which reaches drafts.
     Filling,
+    /// As `filling`, but most pages get dense data, which reaches drafts on credit.
+    Streaming,
     /// The threads of one program share locks and counters in user mode, with paging, which reaches chunks.
     Threads,
     /// As `threads`, with numbered interrupts and many shootdowns, which must reach harts that are lent.
@@ -228,7 +231,7 @@ impl Scenario {
         let fixed_pages = match work {
             _ if has_threads => threads::FIXED_PAGES,
             Work::Clearing => 2 + CLEARED_PAGES,
-            Work::Filling => 2 + FILLED_PAGES,
+            Work::Filling | Work::Streaming => 2 + FILLED_PAGES,
             _ => 2,
         };
         let ram_pages = (fixed_pages + u32::from(vcpus) + shared_pages).max(nodes * SLAB_PAGES);
@@ -263,6 +266,7 @@ impl Scenario {
             Work::Clearing => CLEARING_CODE,
             Work::Exchanging => EXCHANGING_CODE,
             Work::Filling => FILLING_CODE,
+            Work::Streaming => STREAMING_CODE,
             Work::Threads | Work::CallingThreads | Work::TrappingThreads => threads::kernel(image),
         };
         let plan = [rng.random(), vcpus.into(), shared_pages.into(), steps, longest_sleep, contends.into()];

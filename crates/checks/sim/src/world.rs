@@ -139,6 +139,7 @@ impl World {
             self.coverage.delegation_waits += counts.get(Count::DelegationWaits);
             self.coverage.crossing_delegations += counts.get(Count::CrossingDelegations);
             self.coverage.blank_reads += counts.get(Count::BlankReads);
+            self.coverage.filled_pages += counts.get(Count::FilledPages);
             self.coverage.repeated_pages += counts.get(Count::RepeatedPages);
             self.coverage.time_slices += counts.get(Count::TimeSlices);
             self.coverage.loans += counts.get(Count::Loans);

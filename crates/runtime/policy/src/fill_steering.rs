@@ -37,6 +37,11 @@ impl FillSteering {
                 self.filled_for = 0;
             }
         }
+        self.is_under_way()
+    }
+
+    /// The last that it said.
+    pub fn is_under_way(&self) -> bool {
         self.filled_for >= FILL_BEFORE_SPREADING
     }
 }

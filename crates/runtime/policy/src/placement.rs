@@ -81,11 +81,12 @@ impl Offer {
 impl Placer {
     /// Starts afresh in a new view, with only the lesson of the last.
     pub(crate) fn enter_view(&mut self, now: GuestTime, offer: Option<Offer>, switches: Switches) {
-        let Tallies { running, staging, steering, stalls, .. } = self.tallies.get_mut();
+        let Tallies { running, staging, steering, stalls, fill, .. } = self.tallies.get_mut();
         let lesson = steering.lesson().or(staging.tally.lesson).or(running.lesson);
         let tallies = Tallies {
             running: Tally { lesson, ..Tally::default() },
             stalls: stalls.for_next_view(),
+            fill: std::mem::take(fill),
             ..Tallies::default()
         };
         *self = Self { since: now, offer, switches, tallies: Mutex::leaf(tallies), ..Self::default() };
@@ -205,7 +206,7 @@ impl Placer {
 
     /// Where this node would have the vCPUs after the next cut.
     pub fn advice(&self) -> Arrangement {
-        let Tallies { next, lender, grouping, far, .. } = &*self.tallies.lock();
+        let Tallies { next, lender, grouping, far, fill, .. } = &*self.tallies.lock();
         if let Some(seed) = self.switches.erratic_seed {
             return Arrangement::at_random(
                 seed ^ (self.since.0 / WINDOW_TICKS),
@@ -213,9 +214,10 @@ impl Placer {
                 self.vcpus,
             );
         }
+        let is_free = far.course().is_none() && !fill.is_under_way();
         let grouped_hosts = grouping
             .hosts()
-            .filter(|_| next.or(*lender).is_none() && (far.course().is_none() || self.switches.shuffles));
+            .filter(|_| next.or(*lender).is_none() && (is_free || self.switches.shuffles));
         Arrangement { gathered_on: *next, lender: *lender, grouped_hosts }
     }
 
@@ -227,6 +229,7 @@ impl Placer {
             |tally, since: GuestTime| Tally { elapsed: now.0.saturating_sub(since.0), offer, ..tally };
         let lately = so_far(tallies.lately, tallies.lately_since);
         let awaits = tallies.far.course().is_none()
+            && !tallies.fill.is_under_way()
             && tallies.steering.awaits_tally(&so_far(tallies.running, self.since), &lately);
         if lately.elapsed >= WINDOW_TICKS && !awaits {
             (tallies.lately, tallies.lately_since) = (Tally::default(), now);

@@ -68,3 +68,13 @@ fn a_stream_that_ends_has_wasted_no_more_than_its_length_or_a_window() {
 fn scattered_pages_start_no_stream() {
     assert_eq!(replay((0..10_000).map(|step| (step * 7919 % 100_003, Read))).guesses, 0);
 }
+
+#[test]
+fn a_stream_through_scattered_huge_pages_waits_once_for_each_and_leaves_their_neighbours() {
+    let pages = || (0..20).flat_map(|huge| (0..512).map(move |page| (huge * 7 % 20 * 4 + 1) * 512 + page));
+    for pages in [Vec::from_iter(pages()), pages().rev().collect()] {
+        let Outcome { waits, guesses } = replay(pages.iter().map(|&page| (page, Read)));
+        assert_eq!(waits, 3 + 19);
+        assert!(waits + guesses - pages.len() <= WINDOW as usize);
+    }
+}

@@ -45,7 +45,11 @@ enum Message {
 
 #[derive(Clone, Copy, Debug)]
 enum Step {
-    Ask(usize, Access),
+    Ask {
+        node: usize,
+        access: Access,
+        is_guess: bool,
+    },
     GiveBack(usize),
     Use(usize),
     EndSlice { vcpu: usize, has_written: bool },
@@ -59,6 +63,7 @@ enum Bug {
     ReadGoesAhead,
     SharingIsForgotten,
     DraftDoesNotClose,
+    TakenIsGranted,
 }
 
 struct Cluster {
@@ -84,7 +89,7 @@ impl State {
                 LeaseAction::Close(_) => self.settled[node] = Some(Access::Write),
                 LeaseAction::Share(_) if cluster.bug == Some(Bug::SharingIsForgotten) => {}
                 LeaseAction::Share(_) => self.settled[node] = self.settled[node].max(Some(Access::Read)),
-                LeaseAction::Hold(..) => {}
+                LeaseAction::Hold(..) | LeaseAction::StopGuessing(_) => {}
                 LeaseAction::Wake(vcpu) => self.vcpus[vcpu.index()] = Vcpu::Ready,
                 LeaseAction::Admit(page) => {
                     let Vcpu::Requesting(access) = self.vcpus[page.index()] else { panic!("nobody waits") };
@@ -136,7 +141,9 @@ impl Model for Cluster {
                     steps.extend(ACCESSES.map(|access| Step::Request(vcpu, access)));
                     match state.leases[node].held(EXTENT) {
                         Some(_) => steps.extend([Step::Use(vcpu), Step::GiveBack(node)]),
-                        None if may_ask => steps.extend(ACCESSES.map(|access| Step::Ask(node, access))),
+                        None if may_ask => steps.extend(ACCESSES.into_iter().flat_map(|access| {
+                            [false, true].map(|is_guess| Step::Ask { node, access, is_guess })
+                        })),
                         None => {}
                     }
                 }
@@ -161,9 +168,9 @@ impl Model for Cluster {
         };
         let offer = offer.filter(|_| self.begins_blank);
         match step {
-            Step::Ask(node, access) => {
+            Step::Ask { node, access, is_guess } => {
                 state.asks_left -= 1;
-                state.change(self, node, |leases, out| leases.ask(EXTENT, access, out));
+                state.change(self, node, |leases, out| leases.ask(EXTENT, access, is_guess, out));
             }
             Step::GiveBack(node) => state.change(self, node, |leases, out| leases.give_back(EXTENT, out)),
             Step::Use(vcpu) => {
@@ -197,8 +204,12 @@ impl Model for Cluster {
                 state.lanes.retain(|_, lane| !lane.is_empty());
                 match message {
                     Message::Request(vcpu, access) => state.request(self, to, vcpu, access),
-                    Message::Lease(request @ LeaseMessage::Request(_)) => state.waiting[from] = Some(request),
+                    Message::Lease(request @ (LeaseMessage::Request(_) | LeaseMessage::Guess(_))) => state.waiting[from] = Some(request),
                     Message::Draft => state.take_draft(self, from)?,
+                    Message::Lease(LeaseMessage::Taken) if self.bug == Some(Bug::TakenIsGranted) => {
+                        let grant = Message::Lease(LeaseMessage::Grant(Access::Read));
+                        state.lanes.entry((from, to)).or_default().push_front(grant);
+                    }
                     Message::Lease(message) => state
                         .change(self, to, |it, out| {
                             it.handle_message(NodeId(from as u32), EXTENT, message, offer, out)
@@ -258,6 +269,7 @@ fn planted_bugs_in_leases_are_found() {
         (Bug::ReadGoesAhead, "a sole lease has company"),
         (Bug::SharingIsForgotten, "a sole lease has company"),
         (Bug::DraftDoesNotClose, "a lease hides a draft"),
+        (Bug::TakenIsGranted, "lease"),
     ] {
         let flaw = explore(&[0, 1, 2], true, Some(bug)).unwrap_err();
         assert!(flaw.contains(sign), "{bug:?}: {flaw}");

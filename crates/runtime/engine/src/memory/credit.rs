@@ -14,6 +14,7 @@ use std::collections::BTreeSet;
 
 use rustc_hash::FxHashMap;
 use spanvm_membership::View;
+use spanvm_planted::planted;
 use spanvm_sync::Mutex;
 use spanvm_units::{NodeId, PageNumber, VcpuId};
 
@@ -101,7 +102,7 @@ impl Call<'_> {
 
     /// Gives a node a portion of this home's room for undo, now or in the next epoch.
     pub fn give_credit(&mut self, to: NodeId) {
-        if !self.give_portion(to, Claim::Ordinary) {
+        if !self.give_portion(to, Claim::Ordinary) && !planted("forgotten-credit") {
             self.memory.common.credits.awaiting_cut.lock().insert(to);
         }
     }

@@ -1,0 +1,46 @@
+//! What counts as a fill, and where the vCPUs run during one.
+
+use spanvm_policy::lease_ahead::{Drafting, Terms};
+use spanvm_policy::{FillSteering, Tally, WINDOW_TICKS};
+use spanvm_units::PageNumber;
+
+/// How many of some mixed pages are drafted, and how many of those on credit.
+fn draft(is_cleared: bool, pages: impl Iterator<Item = u32>) -> (usize, usize) {
+    let mut drafting = Drafting::default();
+    if is_cleared {
+        drafting.on_clear();
+    }
+    let terms = pages.enumerate().map(|(before, page)| drafting.on_page(PageNumber(page), before > 0));
+    let terms = Vec::from_iter(terms.take_while(|&terms| terms != Terms::Refused));
+    (terms.len(), terms.iter().filter(|&&terms| terms == Terms::OnCredit).count())
+}
+
+#[test]
+fn only_cleared_memory_that_is_written_in_order_is_a_fill() {
+    assert_eq!([draft(true, 0..512), draft(true, (0..512).rev())], [(512, 511); 2]);
+    assert_eq!([draft(false, 0..512), draft(true, (0..512).map(|step| step * 37 % 512))], [(3, 0); 2]);
+}
+
+fn filling(vcpus: u64) -> Tally {
+    let active = vcpus * WINDOW_TICKS;
+    Tally { elapsed: WINDOW_TICKS, instructions: 3_000_000, active, filled_pages: 1000, ..Tally::default() }
+}
+
+fn windows_until(steering: &mut FillSteering, tally: Tally, is_spread: bool) -> Option<usize> {
+    (1..=100).find(|_| steering.handle_tally(tally) == is_spread)
+}
+
+#[test]
+fn a_lasting_fill_spreads_the_vcpus_until_it_has_ended() {
+    let steering = &mut FillSteering::default();
+    assert_eq!(windows_until(steering, filling(8), true), Some(3));
+    assert_eq!(windows_until(steering, Tally { longest_fight: u64::MAX, ..filling(8) }, false), None);
+    assert_eq!(windows_until(steering, Tally { filled_pages: 0, ..filling(8) }, false), Some(15));
+}
+
+#[test]
+fn a_lone_filler_does_not_and_nor_do_threads_that_mostly_compute() {
+    for tally in [filling(1), Tally { instructions: 100_000_000, ..filling(8) }] {
+        assert_eq!(windows_until(&mut FillSteering::default(), tally, true), None);
+    }
+}
