@@ -37,8 +37,8 @@ fn a_fill_reaches_a_second_parity_on_disk() {
 #[cfg_attr(not(debug_assertions), ignore = "only a debug build has planted bugs")]
 fn planted_bugs_are_caught() {
     for (bug, flags, sign) in [
-        ("forgotten-credit", "--faults network --frames few", "SIGN1"),
-        ("new-page-staged-late", "--faults all", "SIGN2"),
+        ("forgotten-credit", "--faults network --frames few", "has not finished"),
+        ("new-page-staged-late", "--faults all", "has a stale word"),
     ] {
         let is_caught = (0..300).any(|seed: u64| {
             let mut sim = Command::new(env!("CARGO_BIN_EXE_spanvm-sim"));

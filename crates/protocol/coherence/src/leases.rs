@@ -307,8 +307,7 @@ impl Leases {
             return Ok(());
         }
         let given = self.given.remove(&extent.first).expect("it was just there");
-        let passes_on = given.is_guess
-            && given.askers.len() == 1 && given.wanted.is_empty();
+        let passes_on = given.is_guess && given.askers.len() == 1 && given.wanted.is_empty();
         let most = if given.is_closing {
             out.push(LeaseAction::Close(extent));
             None

@@ -118,7 +118,8 @@ impl Store {
     /// Returns how many bytes it went through.
     pub fn find_change(&self, page: PageNumber, scratch: &mut Scratch) -> usize {
         if let Some(&old) = self.undo[0].snapshots.get(&page) {
-            let is_new = old.is_none() && (!self.undo[1].may_have_changed(page) || planted("new-page-staged-late"));
+            let is_new =
+                old.is_none() && (!self.undo[1].may_have_changed(page) || planted("new-page-staged-late"));
             if !self.frame(page).is_some_and(|frame| is_new && scratch.sum.take_if_dense(frame)) {
                 self.compare(old, page, &self.undo[1..], scratch);
             }

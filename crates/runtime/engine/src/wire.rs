@@ -167,10 +167,7 @@ pub(crate) enum Content<'a> {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Draft<'a> {
     /// Every line of each is this one.
-    Run {
-        pages: u16,
-        line: LineWords,
-    },
+    Run { pages: u16, line: LineWords },
     /// One page, for which the sender may have spent credit.
     Page {
         #[serde(borrow)]

@@ -89,6 +89,10 @@ impl Drafting {
     }
 
     fn unless_wanted_back(&self, terms: Terms) -> Terms {
-        if self.returns <= MOST_RETURNS && self.mixed_pages <= MOST_MIXED_PAGES { terms } else { Terms::Refused }
+        if self.returns <= MOST_RETURNS && self.mixed_pages <= MOST_MIXED_PAGES {
+            terms
+        } else {
+            Terms::Refused
+        }
     }
 }

@@ -9,8 +9,8 @@ use spanvm_units::{GuestTime, NodeId, View};
 
 use crate::lending::KernelStalls;
 use crate::{
-    Activity, Arrangement, Course, FarSteering, FillSteering, Grouping, Offer, Placement, Steering, Switches, Tally,
-    WINDOW_TICKS,
+    Activity, Arrangement, Course, FarSteering, FillSteering, Grouping, Offer, Placement, Steering, Switches,
+    Tally, WINDOW_TICKS,
 };
 
 /// With more, even a trial of gathering takes seconds to give each vCPU a few slices.
@@ -215,9 +215,8 @@ impl Placer {
             );
         }
         let is_free = far.course().is_none() && !fill.is_under_way();
-        let grouped_hosts = grouping
-            .hosts()
-            .filter(|_| next.or(*lender).is_none() && (is_free || self.switches.shuffles));
+        let grouped_hosts =
+            grouping.hosts().filter(|_| next.or(*lender).is_none() && (is_free || self.switches.shuffles));
         Arrangement { gathered_on: *next, lender: *lender, grouped_hosts }
     }
 

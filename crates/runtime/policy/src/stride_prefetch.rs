@@ -91,7 +91,8 @@ impl Streams {
         let Some(step) = [1, -1].into_iter().chain(strides).find(leads_here) else { return false };
         self.streams.truncate(STREAMS - 1);
         let behind = PAGES_TO_START as u32;
-        self.streams.insert(0, Stream { page, used: access, step, behind, ahead: 0, asked: access, doubts: 0 });
+        self.streams
+            .insert(0, Stream { page, used: access, step, behind, ahead: 0, asked: access, doubts: 0 });
         true
     }
 

@@ -45,11 +45,7 @@ enum Message {
 
 #[derive(Clone, Copy, Debug)]
 enum Step {
-    Ask {
-        node: usize,
-        access: Access,
-        is_guess: bool,
-    },
+    Ask { node: usize, access: Access, is_guess: bool },
     GiveBack(usize),
     Use(usize),
     EndSlice { vcpu: usize, has_written: bool },
@@ -204,7 +200,9 @@ impl Model for Cluster {
                 state.lanes.retain(|_, lane| !lane.is_empty());
                 match message {
                     Message::Request(vcpu, access) => state.request(self, to, vcpu, access),
-                    Message::Lease(request @ (LeaseMessage::Request(_) | LeaseMessage::Guess(_))) => state.waiting[from] = Some(request),
+                    Message::Lease(request @ (LeaseMessage::Request(_) | LeaseMessage::Guess(_))) => {
+                        state.waiting[from] = Some(request)
+                    }
                     Message::Draft => state.take_draft(self, from)?,
                     Message::Lease(LeaseMessage::Taken) if self.bug == Some(Bug::TakenIsGranted) => {
                         let grant = Message::Lease(LeaseMessage::Grant(Access::Read));

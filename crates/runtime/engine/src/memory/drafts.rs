@@ -11,8 +11,8 @@ use spanvm_coherence::{Extent, LeaseUse};
 use spanvm_cpu::Lookup;
 use spanvm_memory::{Compressor, Frame, LineWords, PageBytes};
 use spanvm_planted::planted;
-use spanvm_policy::{Heuristic, Tally};
 use spanvm_policy::lease_ahead::{Drafting, Terms};
+use spanvm_policy::{Heuristic, Tally};
 use spanvm_profile::Count;
 use spanvm_units::{Access, LINE_BYTES, PAGE_BYTES, PageNumber};
 

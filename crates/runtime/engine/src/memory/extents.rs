@@ -71,8 +71,7 @@ impl Extents {
     pub fn new(node: &LocalNode) -> Self {
         let pages = MOST_EXTENT_PAGES.min(node.view.shape.slab_pages);
         let (sheets, unused, used, trail, unpaid, awaiting_cut) = Default::default();
-        let state =
-            State { leases: Leases::new(node.id), sheets, unused, used, trail, unpaid, awaiting_cut };
+        let state = State { leases: Leases::new(node.id), sheets, unused, used, trail, unpaid, awaiting_cut };
         Self {
             state: Mutex::new(Level::Lines, state),
             flags: sparse_table(node.view.shape.ram_pages.div_ceil(pages) as usize),

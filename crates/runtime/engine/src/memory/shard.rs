@@ -222,7 +222,8 @@ impl OpenShard<'_> {
 
     /// Lets a page be written, if it is dormant and there is credit for it. Says whether it has.
     fn wake_if_dormant(&mut self, page: PageNumber) -> bool {
-        let is_woken = self.cache.pages.is_dormant(page) && self.common.credits.spend_on_copy(self.node, page);
+        let is_woken =
+            self.cache.pages.is_dormant(page) && self.common.credits.spend_on_copy(self.node, page);
         if is_woken {
             self.node.count(Count::CreditedWrites, 1);
             self.cache.pages.wake(page);
