@@ -175,46 +175,53 @@ impl Frame {
 
 /// A handle to one line's worth of a frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct LineFrame {
-    frame: Frame,
-    offset: usize,
-}
+pub struct LineFrame(NonNull<u8>);
+
+// SAFETY: as for a `Frame`.
+unsafe impl Send for LineFrame {}
+// SAFETY: as for a `Frame`.
+unsafe impl Sync for LineFrame {}
 
 impl LineFrame {
     /// The part of a frame that has the byte at an offset.
     #[inline]
     pub fn containing(frame: Frame, offset: usize) -> Self {
         assert!(offset < PAGE_BYTES);
-        Self { frame, offset: offset / LINE_BYTES * LINE_BYTES }
+        // SAFETY: it is inside the frame.
+        Self(unsafe { frame.0.add(offset / LINE_BYTES * LINE_BYTES) })
     }
 
     /// The frame that it is part of.
+    #[inline]
     pub fn frame(self) -> Frame {
-        self.frame
+        // SAFETY: a frame is aligned to a page.
+        Frame(unsafe { self.0.sub(self.offset()) })
     }
 
     /// Where in that frame it starts.
+    #[inline]
     pub fn offset(self) -> usize {
-        self.offset
+        self.0.addr().get() % PAGE_BYTES
     }
 
     /// The host address of its first byte.
+    #[inline]
     pub fn address(self) -> usize {
-        self.frame.as_ptr().expose_provenance() + self.offset
+        self.0.as_ptr().expose_provenance()
     }
 
     /// Copies its content out, as [`Frame::read`] does.
     #[inline]
     pub fn to_bytes(self) -> LineBytes {
         let mut bytes = [0; LINE_BYTES];
-        self.frame.read(self.offset, &mut bytes);
+        self.frame().read(self.offset(), &mut bytes);
         bytes
     }
 
     /// Copies content in, as [`Frame::write`] does.
     #[inline]
     pub fn write(self, bytes: &LineBytes) {
-        self.frame.write(self.offset, bytes);
+        self.frame().write(self.offset(), bytes);
     }
 }
 
@@ -223,4 +230,9 @@ impl LineFrame {
 pub fn prefetch(address: usize) {
     // SAFETY: a prefetch is only a hint, and never faults.
     unsafe { asm!("prefetchw [{}]", in(reg) address, options(nostack, readonly, preserves_flags)) }
+}
+
+/// The same for all of a table that it is about to use at random. In order, its lines come many times as fast.
+pub fn prefetch_all<T>(table: &[T]) {
+    (0..size_of_val(table)).step_by(LINE_BYTES).for_each(|offset| prefetch(table.as_ptr().addr() + offset));
 }

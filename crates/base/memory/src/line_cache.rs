@@ -1,23 +1,26 @@
 //! A vCPU's cache of single lines, from pages that its node does not hold.
 //!
-//! It is set-associative, and small enough to stay in a host core's own cache. Each *way* has 64 bytes and a tag, which
-//! names the line and the vCPU's rights to it. Those to a *split* line differ from word to word, and are kept apart.
+//! Each *way* has 64 bytes and a tag, which names the line and the vCPU's rights to it. Those to a *split* line differ from
+//! word to word, and are kept beside the tag. The ways in use are [dense](crate::line_index), and so stay in a host core's own cache.
 //!
 //! A hart checks the tag and then makes its access, with no lock. So the cache may be changed only while its hart is not running.
 
 use std::io;
-use std::ops::Range;
+use std::mem::offset_of;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU32, AtomicU64, AtomicUsize};
 
+use bytemuck::Zeroable;
 use spanvm_units::{
-    Access, Footprint, LINE_BYTES, LineNumber, MAX_RAM_BYTES, PAGE_LINES, Rights, Use, Words,
+    Access, Footprint, LINE_BYTES, LineNumber, MAX_RAM_BYTES, PAGE_BYTES, PAGE_LINES, Rights, Use, Words,
 };
 
+use crate::line_index::LineIndex;
 use crate::region::Region;
 use crate::{LineBytes, LineFrame, prefetch, sparse_table};
 
-const WAYS: usize = 8;
+/// A victim is the best of so many ways.
+const CANDIDATES: usize = 8;
 
 /// The fields of a tag, which translated code reads too. A free way's tag is zero.
 pub mod tag {
@@ -37,7 +40,7 @@ pub mod tag {
     pub const WRITTEN: u64 = 1 << 56;
 
     /// The way is taken.
-    pub(super) const TAKEN: u64 = SPLIT << 1;
+    pub(crate) const TAKEN: u64 = SPLIT << 1;
     pub(super) const REQUESTED: u64 = TAKEN << 1;
     /// A runahead has come to the line.
     pub(super) const FORESEEN: u64 = REQUESTED << 1;
@@ -53,33 +56,45 @@ pub mod tag {
         mark | mark << DRAINED_SHIFT
     }
 
-    pub(super) fn line(tag: u64) -> LineNumber {
+    pub(crate) fn line(tag: u64) -> LineNumber {
         LineNumber(tag % READ)
     }
 }
 
-/// The tags of a set fill one line of the host's cache.
-#[derive(Default)]
-#[repr(C, align(64))]
-struct Set([AtomicU64; WAYS]);
+/// All that is known of a way, but for its content.
+#[derive(Zeroable)]
+#[repr(C, align(32))]
+pub(crate) struct Record {
+    pub tag: AtomicU64,
+    /// The bits of a [`Footprint`].
+    footprint: AtomicU64,
+    /// A split line's readable words, and above them the writable.
+    split: AtomicU32,
+    /// The link to the next way of its chain.
+    pub next: AtomicU16,
+    /// Whether it need not be added to [`LineCache::listed`].
+    is_listed: AtomicBool,
+    /// Whether its content need not be copied to its [original](LineCache::original) before it is written.
+    is_saved: AtomicBool,
+}
 
 /// The cache.
 pub struct LineCache {
-    sets: Box<[Set]>,
-    /// The ways' content, in the order of their tags.
+    index: LineIndex,
+    /// The ways' content, in the order of their records. So many frames further on are their originals, if it keeps those.
     content: Region,
-    /// In the same order, a split line's readable words, and above them the writable.
-    splits: Box<[AtomicU32]>,
-    /// In the same order, the bits of each [`Footprint`], if the cache keeps them.
-    footprints: Box<[AtomicU64]>,
-    /// The last [`Use::Lock`]: its words, and above them the address of its footprint.
+    original_frames: usize,
+    /// A count, and then the addresses of so many records, among which are all that have a footprint.
+    listed: Box<[AtomicUsize]>,
+    /// The last [`Use::Lock`]: its words, and above them the address of its record.
     last_lock: Box<AtomicU64>,
+    revision: AtomicU64,
 }
 
-/// Every way that could hold a line is taken.
+/// Every way is taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SetFull {
-    /// A line that is not requested, if there is one: by preference, one that has been used and is not foreseen.
+    /// A line that is not requested, if one was found: by preference, one that has been used and is not foreseen.
     pub victim: Option<LineNumber>,
 }
 
@@ -87,43 +102,58 @@ pub struct SetFull {
 #[derive(Clone, Copy, Debug, Default)]
 #[repr(C)]
 pub struct Geometry {
-    /// How many sets there are.
-    pub sets: u64,
-    /// The address of the first tag.
-    pub tags: usize,
-    /// A way's content is at this plus eight times the address of its tag.
+    /// The address of the heads of the hash chains. Each is a *link* of 16 bits, which is zero at the end of a chain.
+    pub heads: usize,
+    /// A line's number times the scatter is shifted down so far to choose its head.
+    pub hash_shift: u64,
+    /// A way's record, which starts with its tag, is at this plus its link times the size of one.
+    pub records_bias: usize,
+    /// A way's content is at this plus twice the address of its record.
     pub content_bias: usize,
-    /// A split line's rights are at this plus half the address of its tag.
-    pub splits_bias: usize,
-    /// A way's [`Footprint`] is at this plus the address of its tag. It is zero if there are none.
-    pub footprints_bias: usize,
-    /// Where to store the words of a [`Use::Lock`], with the address of its footprint above them.
+    /// A way's original is so far beyond its content.
+    pub original_offset: usize,
+    /// The address of a count, and of a list to which a record's address must be added before the way gets a footprint.
+    pub listed: usize,
+    /// Where to store the words of a [`Use::Lock`], with the address of its record above them.
     pub last_lock: usize,
 }
 
 impl Geometry {
-    /// The top half of a line's number times this, as a fraction of the sets, chooses its set.
+    /// See [`Self::hash_shift`].
     pub const SCATTER: u64 = 0x9e37_79b9_7f4a_7c15;
+    /// The size of a record.
+    pub const RECORD_BYTES: usize = size_of::<Record>();
+    /// Where a record has its [`Footprint`].
+    pub const FOOTPRINT: usize = offset_of!(Record, footprint);
+    /// Where it has a split line's readable words, and then the writable.
+    pub const SPLIT: usize = offset_of!(Record, split);
+    /// Where it has the next link of its chain.
+    pub const NEXT: usize = offset_of!(Record, next);
+    /// Where it has a byte that is 1 once it need not be listed.
+    pub const IS_LISTED: usize = offset_of!(Record, is_listed);
+    /// The same for a byte that is 1 once its content need not be copied to its original before it is written.
+    pub const IS_SAVED: usize = offset_of!(Record, is_saved);
 }
 
+const _: () = assert!(2 * Geometry::RECORD_BYTES == LINE_BYTES);
+
 impl LineCache {
-    /// An empty cache, with room for at least so many lines.
+    /// An empty cache, with room for at least so many lines, which must be fewer than 65,536.
     pub fn new(lines: usize) -> io::Result<Self> {
-        let sets = lines.div_ceil(WAYS).max(1);
-        assert!(u32::try_from(sets).is_ok(), "half of a hash chooses the set");
-        let content = Region::in_ram((sets * WAYS).div_ceil(PAGE_LINES))?;
-        let splits = sparse_table(sets * WAYS);
-        let (footprints, last_lock) = Default::default();
-        Ok(Self { sets: (0..sets).map(|_| Set::default()).collect(), content, splits, footprints, last_lock })
+        let cache = Self::build(lines, false)?;
+        for record in &cache.index.records {
+            record.is_listed.store(true, Relaxed);
+            record.is_saved.store(true, Relaxed);
+        }
+        Ok(cache)
     }
 
     /// Marks a line as requested, in a way of its own.
     #[inline]
     pub fn reserve(&self, line: LineNumber) -> Result<(), SetFull> {
-        assert!(line.0 < tag::READ, "there is no line {line}");
-        let free = || self.first_way(line, |tag| tag == 0);
-        let (way, tag) = self.search(line).or_else(free).ok_or_else(|| self.choose_victim(line))?;
-        self.tag(way).store(tag | line.0 | tag::TAKEN | tag::REQUESTED, Relaxed);
+        let way =
+            self.way_of(line).or_else(|| self.index.add(line)).ok_or_else(|| self.choose_victim(line))?;
+        self.tag(way).store(self.tag(way).load(Relaxed) | tag::REQUESTED, Relaxed);
         Ok(())
     }
 
@@ -147,17 +177,19 @@ impl LineCache {
     pub fn cut_down(&self, line: LineNumber, keep: Words) -> Option<LineBytes> {
         let (way, tag) = self.search(line).expect("the line is held");
         let rights = self.rights(way, tag).within(keep);
-        let kept = match rights.most() {
-            Some(_) => !tag::WRITTEN,
-            None if tag & tag::REQUESTED != 0 => tag::NAME | tag::REQUESTED,
-            None => 0,
-        };
-        self.set_rights(way, tag & kept, rights);
+        match rights.most() {
+            Some(_) => self.set_rights(way, tag & !tag::WRITTEN, rights),
+            None if tag & tag::REQUESTED != 0 => {
+                self.set_rights(way, tag & (tag::NAME | tag::REQUESTED), rights)
+            }
+            None => self.free(way),
+        }
         (tag & tag::WRITTEN != 0).then(|| self.frame(way).to_bytes())
     }
 
     /// Every line that was written, with its content. Each then counts as unwritten.
     pub fn clean(&self) -> impl Iterator<Item = (LineNumber, LineBytes)> {
+        self.revise();
         self.tags().filter(|(_, tag)| tag & tag::WRITTEN != 0).map(|(way, tag)| {
             self.tag(way).store(tag & !tag::WRITTEN, Relaxed);
             (tag::line(tag), self.frame(way).to_bytes())
@@ -167,17 +199,17 @@ impl LineCache {
     /// Hands over the lines that the hart has used since the last call, and how. [`Self::is_used`] and [`Self::is_written`]
     /// still know, but [`Self::clean`] and [`Self::revoke`] do not, so this is only for lines that never go home.
     pub fn drain_marks(&mut self, mut take: impl FnMut(LineNumber, Access)) {
-        let tags = self.sets.iter_mut().flat_map(|set| &mut set.0).map(AtomicU64::get_mut);
-        for tag in tags.filter(|tag| **tag & tag::USED != 0) {
-            let marks = *tag & (tag::USED | tag::WRITTEN);
-            take(tag::line(*tag), if marks == tag::USED { Access::Read } else { Access::Write });
-            *tag = *tag & !marks | marks << tag::DRAINED_SHIFT;
+        self.revise();
+        for (way, tag) in self.tags().filter(|(_, tag)| tag & tag::USED != 0) {
+            let marks = tag & (tag::USED | tag::WRITTEN);
+            take(tag::line(tag), if marks == tag::USED { Access::Read } else { Access::Write });
+            self.tag(way).store(tag & !marks | marks << tag::DRAINED_SHIFT, Relaxed);
         }
     }
 
     /// Frees every way.
     pub fn clear(&mut self) {
-        self.sets.fill_with(Set::default);
+        self.taken_ways().for_each(|way| self.free(way));
     }
 
     /// Whether a line has been [foreseen](Self::foresee) since this was last asked.
@@ -213,7 +245,7 @@ impl LineCache {
 
     /// Every line that has a way.
     pub fn lines(&self) -> impl Iterator<Item = LineNumber> {
-        self.tags().filter(|&(_, tag)| tag != 0).map(|(_, tag)| tag::line(tag))
+        self.tags().map(|(_, tag)| tag::line(tag))
     }
 
     /// Says that this core is about to use some lines, so that its misses in the host's caches overlap.
@@ -251,43 +283,87 @@ impl LineCache {
         self.search(line).inspect(|&(way, tag)| self.tag(way).store(tag | tag::FORESEEN, Relaxed)).is_some()
     }
 
+    /// [Foresees](Self::foresee) a line, and shows it as [`Self::peek`] does, but in place. Also says whether it has been used.
+    #[inline]
+    pub fn preview(&self, line: LineNumber, foresees: bool) -> Option<(LineFrame, Access, bool)> {
+        let (way, tag) = self.search(line)?;
+        let most = self.rights(way, tag).most()?;
+        self.tag(way).store(if foresees { tag | tag::FORESEEN } else { tag }, Relaxed);
+        Some((self.frame(way), most, tag & tag::USED != 0))
+    }
+
+    /// It changes whenever a right, a mark or a footprint is taken away. Until then an access that has hit would hit again, in
+    /// the same way, and leave nothing new.
+    #[inline]
+    pub fn revision(&self) -> u64 {
+        self.revision.load(Relaxed)
+    }
+
     /// Where it lies, for as long as it lives.
     pub fn geometry(&self) -> Geometry {
-        let tags = self.sets.as_ptr().expose_provenance();
-        let content_bias = self.frame(0).address().wrapping_sub(tags.wrapping_mul(8));
-        let splits_bias = self.splits.as_ptr().expose_provenance().wrapping_sub(tags / 2);
-        let footprints = (!self.footprints.is_empty()).then(|| self.footprints.as_ptr().expose_provenance());
-        let footprints_bias = footprints.map_or(0, |first| first.wrapping_sub(tags));
-        let last_lock = self.last_lock.as_ptr().expose_provenance();
-        Geometry { sets: self.sets.len() as u64, tags, content_bias, splits_bias, footprints_bias, last_lock }
+        let (records, (heads, hash_shift)) =
+            (self.index.records.as_ptr().expose_provenance(), self.index.heads());
+        Geometry {
+            heads,
+            hash_shift: hash_shift.into(),
+            records_bias: records - Geometry::RECORD_BYTES,
+            content_bias: self.frame(0).address().wrapping_sub(records.wrapping_mul(2)),
+            original_offset: self.original_frames * PAGE_BYTES,
+            listed: self.listed.as_ptr().expose_provenance(),
+            last_lock: self.last_lock.as_ptr().expose_provenance(),
+        }
     }
 }
 
-/// For lines that are only copies, whose user chooses their ways and needs to know what was done to them.
+/// For lines that are only copies, whose user chooses which to drop and needs to know what was done to them.
 impl LineCache {
-    /// As [`Self::new`], but it keeps a [`Footprint`] for each way.
+    /// As [`Self::new`], but it lists the ways that have a [`Footprint`], and keeps their [originals](Self::original).
     pub fn with_footprints(lines: usize) -> io::Result<Self> {
-        let mut cache = Self::new(lines)?;
-        cache.footprints = sparse_table(cache.ways());
-        Ok(cache)
+        Self::build(lines, true)
+    }
+
+    fn build(lines: usize, has_footprints: bool) -> io::Result<Self> {
+        let ways = lines.max(CANDIDATES);
+        let (frames, last_lock, revision) = (ways.div_ceil(PAGE_LINES), Box::default(), AtomicU64::new(0));
+        let (original_frames, most_listed) = if has_footprints { (frames, ways) } else { (0, 0) };
+        let (index, content) = (LineIndex::new(ways), Region::in_ram(frames + original_frames)?);
+        Ok(Self {
+            index,
+            content,
+            original_frames,
+            listed: sparse_table(1 + most_listed),
+            last_lock,
+            revision,
+        })
+    }
+
+    /// A way's content as it was when the footprints were last cleared, or when it came.
+    #[inline]
+    pub fn original(&self, way: usize) -> LineFrame {
+        let is_saved = self.index.records[way].is_saved.load(Relaxed);
+        self.frame(way + if is_saved { self.original_frames * PAGE_LINES } else { 0 })
+    }
+
+    /// Says that this core is about to search for many lines.
+    pub fn expect_many(&self) {
+        self.index.expect_many();
     }
 
     /// How many ways it has.
     pub fn ways(&self) -> usize {
-        self.sets.len() * WAYS
+        self.index.records.len()
+    }
+
+    /// Those that have a line, in order. Each may be freed once it has been reached.
+    #[inline]
+    pub fn taken_ways(&self) -> impl Iterator<Item = usize> {
+        self.index.taken_ways()
     }
 
     /// Says that this core is about to look for a line.
     #[inline]
     pub fn expect_search(&self, line: LineNumber) {
-        prefetch(&raw const self.sets[self.set_of(line)] as usize);
-    }
-
-    /// Says that this core is about to look at a way's tag and footprint.
-    #[inline]
-    pub fn expect_way(&self, way: usize) {
-        prefetch(self.tag(way).as_ptr().addr());
-        prefetch(self.footprints[way].as_ptr().addr());
+        prefetch(self.index.head(line).as_ptr().addr());
     }
 
     /// The way that has a line.
@@ -296,30 +372,25 @@ impl LineCache {
         Some(self.search(line)?.0)
     }
 
-    /// A free way that could have a line. Sets fill from different ways, or else the lines would crowd into a part of the host's cache.
-    #[inline]
-    pub fn free_way_for(&self, line: LineNumber) -> Option<usize> {
-        let set = self.set_of(line);
-        let first = (set.wrapping_mul(Geometry::SCATTER as usize) >> (usize::BITS - WAYS.ilog2())) as u32;
-        let free = self.suiting(set, |tag| tag == 0).rotate_right(first);
-        (free != 0).then(|| set * WAYS + (first + free.trailing_zeros()) as usize % WAYS)
-    }
-
-    /// All ways that could.
-    pub fn ways_for(&self, line: LineNumber) -> Range<usize> {
-        self.set_of(line) * WAYS..(self.set_of(line) + 1) * WAYS
-    }
-
     /// The line that a way has.
     #[inline]
     pub fn line_in(&self, way: usize) -> Option<LineNumber> {
         Some(self.tag(way).load(Relaxed)).filter(|&tag| tag != 0).map(tag::line)
     }
 
-    /// Gives a way to a line, or frees it. The hart may do anything with that line.
+    /// Gives a way to a line that has none, if one is free. The hart may do anything with that line.
     #[inline]
-    pub fn assign(&self, way: usize, line: Option<LineNumber>) {
-        self.tag(way).store(line.map_or(0, |line| line.0 | tag::TAKEN | tag::READ | tag::WRITE), Relaxed);
+    pub fn add(&self, line: LineNumber) -> Option<usize> {
+        let way = self.index.add(line)?;
+        self.tag(way).store(line.0 | tag::TAKEN | tag::READ | tag::WRITE, Relaxed);
+        Some(way)
+    }
+
+    /// Frees a way that has a line.
+    #[inline]
+    pub fn free(&self, way: usize) {
+        self.revise();
+        self.index.remove(way);
     }
 
     /// Sets the rights to a way's line. A word may be writable and not readable.
@@ -331,67 +402,102 @@ impl LineCache {
     /// What has been done to a way's line since that was last cleared.
     #[inline]
     pub fn footprint(&self, way: usize) -> Option<Footprint> {
-        Some(self.footprints[way].load(Relaxed)).filter(|&bits| bits != 0).map(Footprint::from_bits)
+        Some(self.index.records[way].footprint.load(Relaxed))
+            .filter(|&bits| bits != 0)
+            .map(Footprint::from_bits)
     }
 
-    /// Adds to that.
+    /// Adds to that, before the access is made.
     #[inline]
     pub fn note(&self, way: usize, usage: Use, words: Words) {
-        if let Some(bits) = self.footprints.get(way) {
-            let mut footprint = Footprint::from_bits(bits.load(Relaxed));
-            footprint.note(usage, words);
-            bits.store(footprint.to_bits(), Relaxed);
-            if usage == Use::Lock {
-                self.last_lock
-                    .store((bits.as_ptr().addr() as u64) << u16::BITS | u64::from(words.0), Relaxed);
-            }
+        let record = &self.index.records[way];
+        let address = std::ptr::from_ref(record).addr();
+        if !record.is_listed.load(Relaxed) {
+            record.is_listed.store(true, Relaxed);
+            let count = self.listed[0].load(Relaxed) + 1;
+            self.listed[0].store(count, Relaxed);
+            self.listed[count].store(address, Relaxed);
+        }
+        if usage != Use::Load && !record.is_saved.load(Relaxed) {
+            record.is_saved.store(true, Relaxed);
+            self.original(way).write(&self.frame(way).to_bytes());
+        }
+        let mut footprint = Footprint::from_bits(record.footprint.load(Relaxed));
+        footprint.note(usage, words);
+        record.footprint.store(footprint.to_bits(), Relaxed);
+        if usage == Use::Lock {
+            self.last_lock.store((address as u64) << u16::BITS | u64::from(words.0), Relaxed);
         }
     }
 
-    /// Clears it.
+    /// Every way that has a footprint, in about the order of their first uses. The host fetches them ahead of need.
     #[inline]
-    pub fn clear_footprint(&self, way: usize) {
-        self.footprints[way].store(0, Relaxed);
+    pub fn footprints(&self) -> impl Iterator<Item = (usize, Footprint)> {
+        const AHEAD: usize = 8;
+        let later = |position: usize| {
+            Some(self.way_at(self.listed[..self.most_footprints()].get(position)?.load(Relaxed)))
+        };
+        self.listed_ways().enumerate().filter_map(move |(position, way)| {
+            if let Some(way) = later(position + 2 * AHEAD) {
+                prefetch(self.tag(way).as_ptr().addr());
+                prefetch(self.frame(way).address());
+            }
+            later(position + AHEAD).inspect(|&way| prefetch(self.original(way).address()));
+            Some((way, self.footprint(way)?))
+        })
+    }
+
+    /// There are no more of those than this.
+    pub fn most_footprints(&self) -> usize {
+        self.listed[0].load(Relaxed)
+    }
+
+    /// Clears them all.
+    pub fn clear_footprints(&self) {
+        self.revise();
+        for record in self.listed_ways().map(|way| &self.index.records[way]) {
+            record.footprint.store(0, Relaxed);
+            record.is_listed.store(false, Relaxed);
+            record.is_saved.store(false, Relaxed);
+        }
+        self.listed[0].store(0, Relaxed);
     }
 
     /// The way and the position of the word that a [`Use::Lock`] last had.
     pub fn last_lock(&self) -> Option<(usize, usize)> {
-        let bits = self.last_lock.load(Relaxed);
-        let offset = ((bits >> u16::BITS) as usize).checked_sub(self.footprints.as_ptr().addr())?;
-        Some((offset / size_of::<Footprint>(), bits.trailing_zeros() as usize))
+        let bits = Some(self.last_lock.load(Relaxed)).filter(|&bits| bits != 0)?;
+        Some((self.way_at((bits >> u16::BITS) as usize), bits.trailing_zeros() as usize))
+    }
+
+    #[inline]
+    fn listed_ways(&self) -> impl Iterator<Item = usize> {
+        self.listed[1..][..self.most_footprints()].iter().map(|record| self.way_at(record.load(Relaxed)))
+    }
+
+    #[inline]
+    fn way_at(&self, record: usize) -> usize {
+        (record - self.index.records.as_ptr().addr()) / Geometry::RECORD_BYTES
     }
 }
 
 impl LineCache {
-    #[inline]
-    fn set_of(&self, line: LineNumber) -> usize {
-        (((line.0.wrapping_mul(Geometry::SCATTER) >> 32) * self.sets.len() as u64) >> 32) as usize
-    }
-
     /// The number of a line's way, and its tag.
     #[inline]
     fn search(&self, line: LineNumber) -> Option<(usize, u64)> {
-        self.first_way(line, |tag| tag & tag::NAME == line.0 | tag::TAKEN)
-    }
-
-    /// A bit for each way of a set that suits. Trying them all spares the host a branch that it cannot predict.
-    #[inline]
-    fn suiting(&self, set: usize, suits: impl Fn(u64) -> bool) -> u8 {
-        self.sets[set].0.iter().rev().fold(0, |found, way| found << 1 | u8::from(suits(way.load(Relaxed))))
+        self.index.search(line)
     }
 
     #[inline]
-    fn first_way(&self, line: LineNumber, suits: impl Fn(u64) -> bool) -> Option<(usize, u64)> {
-        let (set, ways) = (self.set_of(line), &self.sets[self.set_of(line)].0);
-        let first = self.suiting(set, suits).trailing_zeros() as usize;
-        Some((set * WAYS + first, ways.get(first)?.load(Relaxed)))
+    fn revise(&self) {
+        self.revision.store(self.revision() + 1, Relaxed);
     }
 
     /// The search starts at a way that depends on the line, so that no way is always the one to go.
     #[cold]
     fn choose_victim(&self, line: LineNumber) -> SetFull {
-        let ways = self.sets[self.set_of(line)].0.iter().cycle().skip(line.0 as usize % WAYS).take(WAYS);
-        let held = ways.map(|way| way.load(Relaxed)).filter(|tag| tag & tag::REQUESTED == 0);
+        let first = (line.0.wrapping_mul(Geometry::SCATTER) >> u32::BITS) as usize;
+        let ways = (0..CANDIDATES).map(|number| (first + number * self.ways() / CANDIDATES) % self.ways());
+        let held = ways.map(|way| self.tag(way).load(Relaxed)).filter(|tag| tag & tag::REQUESTED == 0);
         SetFull {
             victim: held.min_by_key(|tag| tag & (tag::USED | tag::FORESEEN) != tag::USED).map(tag::line),
         }
@@ -400,7 +506,7 @@ impl LineCache {
     #[inline]
     fn rights(&self, way: usize, tag: u64) -> Rights {
         if tag & tag::SPLIT != 0 {
-            let both = self.splits[way].load(Relaxed);
+            let both = self.index.records[way].split.load(Relaxed);
             return Rights { readable: Words(both as u16), writable: Words((both >> u16::BITS) as u16) };
         }
         let words = |right| if tag & right != 0 { Words::ALL } else { Words::NONE };
@@ -410,9 +516,11 @@ impl LineCache {
     /// Gives a way a tag, with other rights.
     #[inline]
     fn set_rights(&self, way: usize, tag: u64, rights: Rights) {
+        self.revise();
         let bits = match rights.most() {
             Some(most) if rights != most.into() => {
-                self.splits[way]
+                self.index.records[way]
+                    .split
                     .store(u32::from(rights.writable.0) << u16::BITS | u32::from(rights.readable.0), Relaxed);
                 tag::SPLIT
             }
@@ -424,12 +532,12 @@ impl LineCache {
     }
 
     fn tags(&self) -> impl Iterator<Item = (usize, u64)> {
-        self.sets.iter().flat_map(|set| &set.0).map(|way| way.load(Relaxed)).enumerate()
+        self.taken_ways().map(|way| (way, self.tag(way).load(Relaxed)))
     }
 
     #[inline]
     fn tag(&self, way: usize) -> &AtomicU64 {
-        &self.sets[way / WAYS].0[way % WAYS]
+        &self.index.records[way].tag
     }
 
     /// A way's content.

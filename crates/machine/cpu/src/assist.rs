@@ -12,8 +12,8 @@ use crate::bus::{Bus, Exit};
 use crate::csr::status;
 use crate::hart::{Hart, Privilege};
 use crate::interpreter;
-use crate::mmu::{Mmu, Obstacle};
-use crate::runahead::buffer;
+use crate::mmu::{Mmu, offset_of};
+use crate::runahead::Found;
 use crate::tlb::{Tlb, code_window, leaves};
 use crate::trap::Purpose;
 use crate::walk::{Regime, Translation};
@@ -56,15 +56,6 @@ pub mod layout {
     /// A page's item has a key, then 32 bits of flags, and then the number of the page.
     pub const PAGE_LEAF_COUNT: usize = leaves::PAGE_ITEMS;
     pub const PAGE_LEAF_BYTES: usize = size_of::<leaves::PageItem>();
-
-    /// A [`Buffer`] starts with a hash table, which is probed linearly up to a key whose low half is zero. A key is
-    /// the virtual address of a line's last byte, and the top bits of the key times the scatter choose its slot.
-    pub const SLOT_COUNT: usize = buffer::SLOTS;
-    pub const SLOT_BYTES: usize = size_of::<buffer::Slot>();
-    pub const SLOT_SCATTER: u64 = buffer::SCATTER;
-    pub const SLOT_ADDEND: usize = offset_of!(buffer::Slot, addend);
-    /// Whoever writes a slot's line sets its byte in this array to 1.
-    pub const SLOTS_WRITTEN: usize = offset_of!(buffer::Slots, written);
 }
 
 /// A translator's handle to its code for one page. A TLB keeps it for as long as it keeps the frame.
@@ -91,14 +82,21 @@ pub struct Leaves {
     pub checks: [[u32; 2]; 2],
 }
 
-/// A runahead's store buffer, which takes the place of the lines. It lasts as long as the run. See [`layout`].
-#[derive(Clone, Copy, Debug, Default)]
-#[repr(C)]
-pub struct Buffer {
-    /// Its host address.
-    pub slots: usize,
-    /// Whether an instruction that [may take a lock](may_take_lock) first clears a [held](HELD_LOCK) one.
-    pub frees_locks: bool,
+/// Where a runahead has a byte, by its host address.
+#[derive(Clone, Copy, Debug)]
+pub enum Ahead {
+    /// In a line, which stays there for reading until it is next found, or the interpreter runs. Only a copy may be written.
+    Line {
+        /// The address.
+        at: usize,
+        /// Whether it is the runahead's own.
+        is_copy: bool,
+    },
+    /// In a page. The [`Windows`] may have changed, and so may the places of lines.
+    Page {
+        /// The address.
+        at: usize,
+    },
 }
 
 /// Whatever executes a hart's instructions: the interpreter, or a translator.
@@ -213,27 +211,29 @@ impl Assist<'_> {
         self.tlb.frame_table().filter(|_| !self.tlb.is_speculating()).map(|it| it.shape()).unwrap_or_default()
     }
 
-    /// The store buffer, if the hart is running ahead.
+    /// Whether the hart is a runahead's.
     #[inline]
-    pub fn buffer(&mut self) -> Option<Buffer> {
-        let speculation = self.tlb.speculation()?;
-        let slots = std::ptr::from_mut(speculation.slots()).expose_provenance();
-        Some(Buffer { slots, frees_locks: speculation.frees_locks })
+    pub fn is_ahead(&self) -> bool {
+        self.tlb.is_speculating()
     }
 
-    /// Finds a byte that a runahead's next instruction needs, and that neither its window nor its buffer has. Returns
-    /// the host address, which is good for the rest of the line, or `None` if the instruction must be interpreted.
+    /// Finds a byte that a runahead's next instruction needs, and that its window lacks. With `None`, the instruction must be
+    /// interpreted.
     ///
-    /// Of the hart, only `pc` and the integer registers need be exact. It fails if the hart is to go no further.
+    /// Of the hart, only `pc`, the count and the integer registers need be exact. It fails if the hart is to go no further.
     #[inline]
-    pub fn find_ahead(&mut self, address: u64, access: Access) -> Result<Option<usize>, Exit> {
+    pub fn find_ahead(&mut self, address: u64, access: Access) -> Result<Option<Ahead>, Exit> {
         let mut mmu = Mmu::new(self.hart, self.tlb, self.bus);
-        loop {
-            match mmu.spot_ahead(address, access) {
-                Ok(spot) => return Ok(spot.map(|spot| spot.frame.as_ptr().expose_provenance() + spot.offset)),
-                Err(Obstacle::Guessed) => mmu.speculation().handle_guess(self.hart).map_or(Ok(()), Err)?,
-                Err(_) => return Ok(None),
+        match mmu.find_ahead(address, access) {
+            Ok(Found::Guess(line)) => match mmu.speculation().handle_guess(self.hart) {
+                None => Ok(Some(line.ahead(address))),
+                Some(exit) => Err(exit),
+            },
+            Ok(Found::Line(line)) => Ok(Some(line.ahead(address))),
+            Ok(Found::Page(frame)) => {
+                Ok(Some(Ahead::Page { at: frame.as_ptr().expose_provenance() + offset_of(address) }))
             }
+            Ok(Found::NotRam) | Err(_) => Ok(None),
         }
     }
 

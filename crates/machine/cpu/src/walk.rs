@@ -88,7 +88,7 @@ impl Regime {
 }
 
 /// The low byte of a page-table entry.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Flags(pub u8);
 
 impl Flags {
@@ -116,7 +116,7 @@ impl Flags {
 }
 
 /// Where one 4 KiB page leads, even if it is part of a superpage.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Translation {
     /// The guest-physical address of the page's first byte.
     pub base: u64,

@@ -8,13 +8,14 @@ use std::arch::asm;
 use std::mem::{self, offset_of};
 use std::sync::atomic::AtomicBool;
 
-use spanvm_cpu::assist::{Assist, Buffer, Leaves, Route, Windows};
+use spanvm_cpu::assist::{Ahead, Assist, Leaves, Route, Windows};
 use spanvm_cpu::{Bus, Exit, Hart, Privilege, Tlb};
 use spanvm_memory::{FrameTableShape, Geometry, LineCache};
 use spanvm_units::{Access, PAGE_BYTES};
 
 use crate::frames::FRAMES_SAMPLED_ONE_IN;
-use crate::lines::{RecentLines, SAMPLED_ONE_IN};
+use crate::lines::SAMPLED_ONE_IN;
+use crate::memo::Memo;
 use crate::page::Page;
 use crate::region::LONGEST_RUN;
 use crate::stubs::Stubs;
@@ -39,7 +40,7 @@ pub(crate) struct Context<'a> {
     tlb: &'a mut Tlb,
     bus: &'a mut dyn Bus,
     arena_start: usize,
-    recent_lines: RecentLines,
+    memo: Memo,
     /// Set when the interpreter has ended the translated code's run, and left the hart exact.
     stopped: Option<Option<Exit>>,
     attention: *const AtomicBool,
@@ -65,8 +66,10 @@ pub(crate) struct Context<'a> {
     /// The same for the node's table of frames, which is zeros unless the hart may use it.
     until_frame_sample: u32,
     frames: FrameTableShape,
-    /// It is zeros unless the hart is running ahead, and then the leaves are.
-    buffer: Buffer,
+    /// Whether the hart is running ahead. The leaves are then zeros.
+    is_ahead: bool,
+    /// Whether an instruction that may take a lock first clears one that is held.
+    frees_locks: bool,
     /// The virtual page in which the last errand has skipped a store of zeros. Others there are skipped too.
     blank_page: u64,
     /// The virtual address of an LR, if translated code has run it since the hart was last exact.
@@ -103,13 +106,14 @@ pub(crate) mod at {
     pub const IS_USER: i32 = field(offset_of!(Context, is_user));
     pub const IS_FLOAT_LENT: i32 = field(offset_of!(Context, is_float_lent));
     pub const OLD_MXCSR: i32 = field(offset_of!(Context, old_mxcsr));
-    pub const LINE_SETS: i32 = field(offset_of!(Context, lines.sets));
-    pub const LINE_TAGS: i32 = field(offset_of!(Context, lines.tags));
-    pub const LINE_SPLITS_BIAS: i32 = field(offset_of!(Context, lines.splits_bias));
-    pub const LINE_FOOTPRINTS_BIAS: i32 = field(offset_of!(Context, lines.footprints_bias));
+    pub const LINE_HEADS: i32 = field(offset_of!(Context, lines.heads));
+    pub const LINE_HASH_SHIFT: i32 = field(offset_of!(Context, lines.hash_shift));
+    pub const LINE_RECORDS_BIAS: i32 = field(offset_of!(Context, lines.records_bias));
+    pub const LINE_ORIGINAL_OFFSET: i32 = field(offset_of!(Context, lines.original_offset));
+    pub const LINES_LISTED: i32 = field(offset_of!(Context, lines.listed));
     pub const LINE_LAST_LOCK: i32 = field(offset_of!(Context, lines.last_lock));
     pub const LINE_CONTENT_BIAS: i32 = field(offset_of!(Context, lines.content_bias));
-    pub const RECENT_LINES: i32 = field(offset_of!(Context, recent_lines));
+    pub const MEMO: i32 = field(offset_of!(Context, memo));
     pub const LEAVES: i32 = field(offset_of!(Context, leaves.arrays.pages));
     pub const LEAF_ROWS: i32 = field(offset_of!(Context, leaves.arrays.rows));
     pub const SUPERPAGES: i32 = field(offset_of!(Context, leaves.arrays.superpages));
@@ -120,8 +124,8 @@ pub(crate) mod at {
     pub const FRAME_ENTRIES: i32 = field(offset_of!(Context, frames.entries));
     pub const FRAME_PAGES: i32 = field(offset_of!(Context, frames.pages));
     pub const FRAME_ORIGIN: i32 = field(offset_of!(Context, frames.origin));
-    pub const BUFFER: i32 = field(offset_of!(Context, buffer.slots));
-    pub const FREES_LOCKS: i32 = field(offset_of!(Context, buffer.frees_locks));
+    pub const IS_AHEAD: i32 = field(offset_of!(Context, is_ahead));
+    pub const FREES_LOCKS: i32 = field(offset_of!(Context, frees_locks));
     pub const BLANK_PAGE: i32 = field(offset_of!(Context, blank_page));
     pub const RESERVED: i32 = field(offset_of!(Context, reserved));
     pub const DATA: i32 = field(offset_of!(Context, data));
@@ -187,11 +191,12 @@ impl Context<'_> {
         let mut cx = Context {
             lines: bus.lines().map(LineCache::geometry).unwrap_or_default(),
             leaves: Leaves::default(),
-            recent_lines: RecentLines::default(),
+            memo: Memo::default(),
             until_sample: 1 + (hart.retired() % u64::from(SAMPLED_ONE_IN)) as u32,
             until_frame_sample: 1 + (hart.retired() % u64::from(FRAMES_SAMPLED_ONE_IN)) as u32,
             frames: FrameTableShape::default(),
-            buffer: Buffer::default(),
+            is_ahead: false,
+            frees_locks: false,
             tlb,
             bus,
             arena_start,
@@ -282,11 +287,19 @@ impl Context<'_> {
         budget: i64,
     ) -> usize {
         self.hart.pc = self.page.wrapping_add(search.offset.into());
+        self.hart.set_retired(self.horizon.wrapping_sub((budget + i64::from(search.prepaid)) as u64));
         match self.assist().find_ahead(address, if WRITES { Access::Write } else { Access::Read }) {
-            Ok(found) => {
-                self.data = self.assist().windows().data + DATA_BIAS;
-                found.unwrap_or(NOT_FOUND)
+            Ok(Some(Ahead::Line { at, is_copy })) => {
+                self.memo.keep_for_runahead(address, at, is_copy);
+                at
             }
+            Ok(Some(Ahead::Page { at })) => {
+                // Lines may have moved to a copy of their page.
+                self.memo.forget();
+                self.data = self.assist().windows().data + DATA_BIAS;
+                at
+            }
+            Ok(None) => NOT_FOUND,
             Err(exit) => {
                 self.catch_up(budget + i64::from(search.prepaid), search.offset.into());
                 self.stopped = Some(Some(exit));
@@ -316,20 +329,22 @@ impl Context<'_> {
     fn refresh(&mut self) {
         let Windows { data, code } = self.assist().windows();
         (self.data, self.code) = (data + DATA_BIAS, code);
-        (self.buffer, self.leaves) = match self.assist().buffer() {
-            None if self.lines.sets != 0 => {
-                self.recent_lines.forget();
-                (Buffer::default(), self.assist().leaves())
-            }
-            buffer => (buffer.unwrap_or_default(), Leaves::default()),
-        };
+        (self.is_ahead, self.leaves) = (self.assist().is_ahead(), Leaves::default());
+        if self.is_ahead {
+            self.memo.forget();
+            // Its hits pay no rent.
+            self.until_sample = u32::MAX;
+        } else if self.lines.heads != 0 {
+            self.leaves = self.assist().leaves();
+            self.memo.keep_if_made_by(&self.leaves, self.bus.lines().map_or(0, LineCache::revision));
+        }
         self.frames = self.assist().frame_table();
         if self.frames.pages != 0 && self.leaves.arrays.rows == 0 {
             self.leaves = self.assist().leaves();
             // That says that there are no lines.
             self.leaves.arrays.pages = 0;
         }
-        self.buffer.frees_locks = self.tlb.frees_locks();
+        self.frees_locks = self.tlb.frees_locks();
         self.is_user = self.hart.privilege() == Privilege::User;
         if !self.is_user {
             (self.status_extras, self.status_guard) = (self.hart.status_extras(), self.hart.status_guard());

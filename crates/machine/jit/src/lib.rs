@@ -20,6 +20,7 @@ mod frames;
 mod heat;
 mod leaves;
 mod lines;
+mod memo;
 mod operand;
 mod page;
 mod region;

@@ -1,19 +1,19 @@
 //! The stub that finds a line, for an access that the window does not show.
 //!
-//! It translates the address by the TLB's [leaves](spanvm_cpu::assist::Leaves), and looks the physical line up in the
-//! vCPU's [cache](spanvm_memory::LineCache). For a runahead it looks in the [store buffer](spanvm_cpu::assist::Buffer)
-//! instead. If anything is amiss it fails, and the access becomes an errand.
+//! It looks in the [memo](crate::memo) first. Then it translates the address by the TLB's [leaves](spanvm_cpu::assist::Leaves),
+//! and looks the physical line up in the vCPU's [cache](spanvm_memory::LineCache). A runahead asks its store buffer instead.
+//! If anything is amiss it fails, and the access becomes an errand.
 
 use std::mem::offset_of;
 
 use dynasmrt::{DynasmApi, DynasmLabelApi};
-use spanvm_cpu::assist::layout;
 use spanvm_memory::{Geometry, tag};
 use spanvm_units::{Access, Footprint, LINE_BYTES, Use, WORD_BYTES};
 
 use crate::assembler::Ops;
 use crate::context::{Context, NOT_FOUND, STOPPED, at};
 use crate::leaves::translate;
+use crate::memo::{self, Memo, Places};
 use crate::stubs::{load_residents, store_residents};
 
 /// One search in so many fails on purpose, so that the interpreter [tells the bus](spanvm_cpu::Bus::note_line_hit).
@@ -22,69 +22,78 @@ pub(crate) const SAMPLED_ONE_IN: u32 = 509;
 
 const LINE: i32 = LINE_BYTES as i32;
 const LINE_BITS: i8 = LINE_BYTES.ilog2() as i8;
+const WORD_SIZE: i32 = WORD_BYTES as i32;
 const WORD_BITS: i8 = WORD_BYTES.ilog2() as i8;
-/// In the red zone: where in its line the access ends, and a spare place.
+/// In the red zone: where in its line the access ends.
 const END: i32 = -8;
-const SPILL: i32 = -16;
-
-const RECENT_ITEMS: usize = 32;
-
-/// The lines that were found last, by their virtual addresses. A search takes some fifty cycles, and most lines are used several times.
-///
-/// Neither translations nor lines change while translated code runs, so an item holds until the interpreter next does.
-#[derive(Default)]
-#[repr(C)]
-pub(crate) struct RecentLines {
-    /// For loads, and for stores: a line's address plus the stamp, and the host's address of its tag.
-    items: [[[u64; 2]; RECENT_ITEMS]; 2],
-    /// Less than a line, and not zero once it is in use.
-    stamp: u64,
-}
-
-impl RecentLines {
-    pub fn forget(&mut self) {
-        if self.stamp == LINE_BYTES as u64 - 1 {
-            *self = Self::default();
-        }
-        self.stamp += 1;
-    }
-}
 
 /// Is called with a guest address in `rax` and a [`Search`](crate::context::Search) in `ecx`, and keeps `rdx`. If the
 /// bytes are all in one line that the hart may use so, it sets the zero flag, and `rcx` to what turns the address into
 /// the host's.
+///
+/// Meanwhile the address is on top of the stack, with `rdx` below it.
 pub(crate) fn find_line(ops: &mut Ops, usage: Use) {
     let writes = usage.access() == Access::Write;
+    let Places { keys, covered, addends, records } = Memo::places(writes);
+    // The others leave more than that the words were stored.
+    let is_covered = matches!(usage, Use::Load | Use::Store | Use::Update);
+    x64!(ops; push rdx; push rax; dec DWORD [rbp + at::UNTIL_SAMPLE]; jz >sample);
+    choose_item(ops);
+    x64!(ops; sub rax, [rbp + rdx * 8 + keys]; cmp rax, LINE; jae >search);
+    if !is_covered {
+        x64!(ops; cmp BYTE [rbp + at::IS_AHEAD], 0; je >uncovered);
+    }
     x64!(ops
-        ; push rdx
-        ; push rax
-        ; mov rdx, rax
-        ; and eax, LINE - 1
-        ; add al, cl
-        ; cmp al, LINE as i8
-        ; ja >absent
-        ; mov [rsp + END], eax
-        ; cmp QWORD [rbp + at::LEAVES], 0
-        ; je >no_leaves
-        ; dec DWORD [rbp + at::UNTIL_SAMPLE]
-        ; jz >sample
+        ; shrx rax, [rbp + rdx * 8 + covered], rax
+        ; not rax
+        ; bzhi rax, rax, rcx
+        ; jnz >uncovered
+        ; mov rcx, [rbp + rdx * 8 + addends]
+        ; pop rax
+        ; pop rdx
+        ; ret
+        ; uncovered:
     );
-    let item = place_recent(ops, writes);
-    x64!(ops; cmp rax, [rbp + rdx + item]; jne >search; mov rcx, [rbp + rdx + item + 8]; found:);
-    note_footprint(ops, usage);
-    x64!(ops; shl rcx, 3; add rcx, [rbp + at::LINE_CONTENT_BIAS]);
-    x64!(ops; pop rax; and rax, -LINE; sub rcx, rax);
-    succeed(ops);
-    x64!(ops; search: ; mov rdx, [rsp]);
+    // A runahead's item fails only an access that leaves the line.
+    find_end(ops);
+    x64!(ops; mov rcx, [rbp + rdx * 8 + records]; jmp >check; search:);
+    find_end(ops);
+    x64!(ops; cmp QWORD [rbp + at::LEAVES], 0; je >no_leaves; mov rdx, [rsp]);
     translate(ops, writes);
-    find_way(ops);
-    check_tag(ops, writes);
-    x64!(ops; test edx, (tag::SPLIT >> tag::LINE_BITS) as i32; jnz <found; mov rdx, [rsp]);
-    place_recent(ops, writes);
-    x64!(ops; mov [rbp + rdx + item], rax; mov [rbp + rdx + item + 8], rcx; jmp <found);
-    check_words(ops, writes);
-    x64!(ops; no_leaves: ; cmp QWORD [rbp + at::BUFFER], 0; je >absent; push rcx);
-    find_buffered(ops, writes);
+    find_record(ops);
+    list_record(ops);
+    x64!(ops; mov rax, [rsp]);
+    choose_item(ops);
+    x64!(ops
+        ; and rax, -LINE
+        ; mov [rbp + rdx * 8 + keys], rax
+        ; mov QWORD [rbp + rdx * 8 + covered], 0
+        ; mov [rbp + rdx * 8 + records], rcx
+        ; neg rax
+        ; lea rax, [rax + rcx * 2]
+        ; add rax, [rbp + at::LINE_CONTENT_BIAS]
+        ; mov [rbp + rdx * 8 + addends], rax
+        ; check:
+    );
+    mask_words(ops, WORD_BITS);
+    check_rights(ops, writes);
+    if writes {
+        save_original(ops);
+    }
+    note_footprint(ops, usage);
+    if is_covered {
+        mask_words(ops, 0);
+        x64!(ops; mov rcx, rdx);
+    }
+    x64!(ops; pop rax);
+    choose_item(ops);
+    if is_covered {
+        x64!(ops; or [rbp + rdx * 8 + covered], rcx);
+    }
+    x64!(ops; mov rcx, [rbp + rdx * 8 + addends]);
+    succeed(ops);
+    check_split(ops, writes);
+    x64!(ops; no_leaves: ; cmp BYTE [rbp + at::IS_AHEAD], 0; je >absent);
     find_ahead(ops, writes);
     x64!(ops
         ; sample:
@@ -97,17 +106,27 @@ pub(crate) fn find_line(ops: &mut Ops, usage: Use) {
     );
 }
 
-/// Turns the virtual address in `rdx` into its key among the [`RecentLines`], in `rax`. Its item is at `rbp + rdx` plus what this returns.
-fn place_recent(ops: &mut Ops, writes: bool) -> i32 {
-    const ITEM: i32 = size_of::<[u64; 2]>() as i32;
-    x64!(ops
-        ; mov rax, rdx
-        ; and rax, -LINE
-        ; or rax, [rbp + at::RECENT_LINES + offset_of!(RecentLines, stamp) as i32]
-        ; shr edx, LINE_BITS - ITEM.ilog2() as i8
-        ; and edx, (RECENT_ITEMS as i32 - 1) * ITEM
-    );
-    at::RECENT_LINES + i32::from(writes) * RECENT_ITEMS as i32 * ITEM
+/// Puts the number of the memo's item for the address in `rax` in `rdx`.
+fn choose_item(ops: &mut Ops) {
+    x64!(ops; rorx edx, eax, LINE_BITS; and edx, memo::ITEMS as i32 - 1);
+}
+
+/// Fails an access that leaves its line. It uses only `rax`.
+fn find_end(ops: &mut Ops) {
+    x64!(ops; mov eax, [rsp]; and eax, LINE - 1; add al, cl; cmp al, LINE as i8; ja >absent; mov [rsp + END], eax);
+}
+
+/// Puts the words that the access touches in `rdx`, with a bit for each two to the power of so many bytes. It keeps `rcx`.
+fn mask_words(ops: &mut Ops, unit_bits: i8) {
+    let round = |ops: &mut Ops| match unit_bits {
+        0 => x64!(ops; and eax, -WORD_SIZE),
+        _ => x64!(ops; shr eax, unit_bits),
+    };
+    x64!(ops; mov eax, [rsp + END]; add eax, WORD_SIZE - 1);
+    round(ops);
+    x64!(ops; mov rdx, -1; bzhi rdx, rdx, rax; mov eax, [rsp]; and eax, LINE - 1);
+    round(ops);
+    x64!(ops; shrx rdx, rdx, rax; shlx rdx, rdx, rax);
 }
 
 /// Only `rdx` is left on the stack.
@@ -115,45 +134,16 @@ fn succeed(ops: &mut Ops) {
     x64!(ops; pop rdx; xor eax, eax; ret);
 }
 
-/// Returns from the stub if the store buffer has the line of the virtual address in `rdx`.
-fn find_buffered(ops: &mut Ops, writes: bool) {
-    const SLOT: i32 = layout::SLOT_BYTES as i32;
-    x64!(ops
-        ; mov rcx, [rbp + at::BUFFER]
-        ; or rdx, LINE - 1
-        ; mov rax, QWORD layout::SLOT_SCATTER as i64
-        ; imul rax, rdx
-        ; shr rax, (u64::BITS - layout::SLOT_COUNT.ilog2()) as i8
-        ; shl eax, SLOT.ilog2() as i8
-        ; probe:
-        ; cmp rdx, [rcx + rax]
-        ; jne >other
-    );
-    if writes {
-        x64!(ops; mov edx, eax; shr edx, SLOT.ilog2() as i8; mov BYTE [rcx + rdx + layout::SLOTS_WRITTEN as i32], 1);
-    }
-    x64!(ops; mov rcx, [rcx + rax + layout::SLOT_ADDEND as i32]; pop rax; pop rax);
-    succeed(ops);
-    x64!(ops
-        ; other:
-        ; mov ecx, [rcx + rax]
-        ; add eax, SLOT
-        ; and eax, (layout::SLOT_COUNT as i32 - 1) * SLOT
-        ; test ecx, ecx
-        ; mov rcx, [rbp + at::BUFFER]
-        ; jnz <probe
-    );
-}
-
 /// Has [`Context::find_ahead`] do the rest. A runahead comes to so many new lines that errands would be too slow.
 fn find_ahead(ops: &mut Ops, writes: bool) {
     let function =
         if writes { Context::find_ahead::<true> as *const () } else { Context::find_ahead::<false> as _ };
+    x64!(ops; push rcx);
     store_residents(ops);
     x64!(ops
         ; lea rdi, [rbp - at::ORIGIN]
         ; mov rsi, [rsp + 8]
-        ; mov edx, [rsp]
+        ; mov edx, ecx
         ; mov rcx, r15
         ; mov rax, QWORD function as i64
         ; call rax
@@ -165,75 +155,91 @@ fn find_ahead(ops: &mut Ops, writes: bool) {
     succeed(ops);
 }
 
-/// Points `rcx` to the first tag whose low half is that of the line in `rdx`. Comparing all eight at once spares the
-/// host a branch that it cannot predict.
-fn find_way(ops: &mut Ops) {
-    const LOW_HALVES: i32 = 0x5555;
+/// Points `rcx` to the record of the line in `rdx`.
+fn find_record(ops: &mut Ops) {
     x64!(ops
         ; mov rax, QWORD Geometry::SCATTER as i64
         ; imul rax, rdx
-        ; shr rax, 32
-        ; imul rax, [rbp + at::LINE_SETS]
-        ; shr rax, 32
-        ; shl rax, LINE_BITS
-        ; add rax, [rbp + at::LINE_TAGS]
-        ; vmovd xmm0, edx
-        ; vpshufd xmm0, xmm0, 0
-        ; vpcmpeqd xmm1, xmm0, [rax]
-        ; vpcmpeqd xmm2, xmm0, [rax + 16]
-        ; vpackssdw xmm1, xmm1, xmm2
-        ; vpcmpeqd xmm2, xmm0, [rax + 32]
-        ; vpcmpeqd xmm0, xmm0, [rax + 48]
-        ; vpackssdw xmm2, xmm2, xmm0
-        ; vpacksswb xmm1, xmm1, xmm2
-        ; pmovmskb ecx, xmm1
-        ; and ecx, LOW_HALVES
+        ; mov rcx, [rbp + at::LINE_HASH_SHIFT]
+        ; shrx rax, rax, rcx
+        ; mov rcx, [rbp + at::LINE_HEADS]
+        ; movzx eax, WORD [rcx + rax * 2]
+        ; probe:
+        ; shl eax, Geometry::RECORD_BYTES.ilog2() as i8
         ; jz >absent
-        ; tzcnt ecx, ecx
-        ; lea rcx, [rax + rcx * 4]
+        ; mov rcx, [rbp + at::LINE_RECORDS_BIAS]
+        ; add rcx, rax
+        ; mov rax, [rcx]
+        ; xor rax, rdx
+        ; shl rax, (u64::BITS - tag::LINE_BITS) as i8
+        ; movzx eax, WORD [rcx + Geometry::NEXT as i32]
+        ; jnz <probe
     );
 }
 
-/// Checks the whole tag at `rcx` by one atomic load, and marks it.
-fn check_tag(ops: &mut Ops, writes: bool) {
-    let (right, mark) = if writes { (tag::WRITE, tag::WRITTEN) } else { (tag::READ, tag::USED) };
+/// Adds the record at `rcx` to the cache's list, unless it need not be.
+fn list_record(ops: &mut Ops) {
     x64!(ops
-        ; xor rdx, [rcx]
-        ; ror rdx, tag::LINE_BITS as i8
-        ; cmp rdx, 1 << (u64::BITS - tag::LINE_BITS)
-        ; jae >absent
-        ; test edx, (right >> tag::LINE_BITS) as i32
-        ; jz >split
-        ; allowed:
-        ; test edx, (mark >> tag::LINE_BITS) as i32
-        ; jnz >marked
+        ; cmp BYTE [rcx + Geometry::IS_LISTED as i32], 0
+        ; jne >listed
+        ; mov BYTE [rcx + Geometry::IS_LISTED as i32], 1
+        ; mov rdx, [rbp + at::LINES_LISTED]
+        ; mov rax, [rdx]
+        ; inc rax
+        ; mov [rdx], rax
+        ; mov [rdx + rax * 8], rcx
+        ; listed:
     );
+}
+
+/// Sets the zero flag unless the tag at `rcx` has a bit.
+fn test_tag(ops: &mut Ops, bit: u64) {
+    x64!(ops; test BYTE [rcx + bit.ilog2() as i32 / 8], (1u8 << (bit.ilog2() % 8)) as i8);
+}
+
+/// Checks the rights of the record at `rcx` to the words in `edx`, and marks it. It keeps both.
+fn check_rights(ops: &mut Ops, writes: bool) {
+    let (right, mark) = if writes { (tag::WRITE, tag::WRITTEN) } else { (tag::READ, tag::USED) };
+    test_tag(ops, right);
+    x64!(ops; jz >split; allowed:);
     for mark in [tag::USED, tag::WRITTEN].into_iter().filter(|&each| each <= mark) {
         x64!(ops; mov BYTE [rcx + mark.ilog2() as i32 / 8], 1);
     }
-    x64!(ops; marked:);
 }
 
-/// Does [`Footprint::note`] for the way whose tag is at `rcx`, which it keeps.
-fn note_footprint(ops: &mut Ops, usage: Use) {
-    const READ: i32 = offset_of!(Footprint, read) as i32;
-    const STORED: i32 = offset_of!(Footprint, stored) as i32;
-    const ADDED: i32 = offset_of!(Footprint, added) as i32;
+/// Goes back to [`check_rights`] if the line is split, and each word of the access has the right.
+fn check_split(ops: &mut Ops, writes: bool) {
+    x64!(ops; split:);
+    test_tag(ops, tag::SPLIT);
     x64!(ops
-        ; cmp QWORD [rbp + at::LINE_FOOTPRINTS_BIAS], 0
-        ; je >noted
-        ; add rcx, [rbp + at::LINE_FOOTPRINTS_BIAS]
-        ; mov eax, [rsp + END]
-        ; add eax, WORD_BYTES as i32 - 1
-        ; shr eax, WORD_BITS
-        ; mov edx, -1
-        ; bzhi edx, edx, eax
-        ; mov eax, [rsp]
-        ; and eax, LINE - 1
-        ; shr eax, WORD_BITS
-        ; shrx edx, edx, eax
-        ; shlx edx, edx, eax
+        ; jz >absent
+        ; movzx eax, WORD [rcx + Geometry::SPLIT as i32 + 2 * i32::from(writes)]
+        ; andn eax, eax, edx
+        ; jz <allowed
+        ; jmp >absent
     );
+}
+
+/// Copies the content of the record at `rcx` to its original, unless that need not be. It keeps `rcx` and `rdx`.
+fn save_original(ops: &mut Ops) {
+    x64!(ops
+        ; cmp BYTE [rcx + Geometry::IS_SAVED as i32], 0
+        ; jne >saved
+        ; mov BYTE [rcx + Geometry::IS_SAVED as i32], 1
+        ; lea rax, [rcx + rcx]
+        ; add rax, [rbp + at::LINE_CONTENT_BIAS]
+        ; vmovdqa xmm0, [rax]; vmovdqa xmm1, [rax + 16]; vmovdqa xmm2, [rax + 32]; vmovdqa xmm3, [rax + 48]
+        ; add rax, [rbp + at::LINE_ORIGINAL_OFFSET]
+        ; vmovdqa [rax], xmm0; vmovdqa [rax + 16], xmm1; vmovdqa [rax + 32], xmm2; vmovdqa [rax + 48], xmm3
+        ; saved:
+    );
+}
+
+/// Does [`Footprint::note`] for the record at `rcx` and the words in `edx`.
+fn note_footprint(ops: &mut Ops, usage: Use) {
+    const READ: i32 = (Geometry::FOOTPRINT + offset_of!(Footprint, read)) as i32;
+    const STORED: i32 = (Geometry::FOOTPRINT + offset_of!(Footprint, stored)) as i32;
+    const ADDED: i32 = (Geometry::FOOTPRINT + offset_of!(Footprint, added)) as i32;
     if usage == Use::Store {
         x64!(ops; mov eax, [rsp + END]; or eax, [rsp]; test al, WORD_BYTES as i8 - 1; jz >whole_words);
     }
@@ -246,33 +252,6 @@ fn note_footprint(ops: &mut Ops, usage: Use) {
         x64!(ops; whole_words: ; or [rcx + STORED], dx);
     }
     if usage == Use::Lock {
-        x64!(ops; mov rax, rcx; shl rax, 16; or rdx, rax; mov rax, [rbp + at::LINE_LAST_LOCK]; mov [rax], rdx);
+        x64!(ops; shl rcx, 16; or rdx, rcx; mov rax, [rbp + at::LINE_LAST_LOCK]; mov [rax], rdx);
     }
-    x64!(ops; sub rcx, [rbp + at::LINE_FOOTPRINTS_BIAS]; noted:);
-}
-
-/// Goes back to [`check_tag`] if the line is split, and each word of the access has the right. It keeps `rcx` and `edx`.
-fn check_words(ops: &mut Ops, writes: bool) {
-    x64!(ops
-        ; split:
-        ; test edx, (tag::SPLIT >> tag::LINE_BITS) as i32
-        ; jz >absent
-        ; mov [rsp + SPILL], rcx
-        ; shr rcx, 1
-        ; add rcx, [rbp + at::LINE_SPLITS_BIAS]
-        ; movzx ecx, WORD [rcx + 2 * i32::from(writes)]
-        ; not ecx
-        ; mov eax, [rsp + END]
-        ; add eax, WORD_BYTES as i32 - 1
-        ; shr eax, WORD_BITS
-        ; bzhi ecx, ecx, eax
-        ; mov eax, [rsp]
-        ; and eax, LINE - 1
-        ; shr eax, WORD_BITS
-        ; shrx eax, ecx, eax
-        ; mov rcx, [rsp + SPILL]
-        ; test eax, eax
-        ; jz <allowed
-        ; jmp >absent
-    );
 }

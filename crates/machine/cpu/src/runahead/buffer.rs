@@ -1,45 +1,40 @@
 //! The store buffer: private copies of whatever a runahead may have changed, by virtual address.
 //!
-//! It copies a line at a time, since a table is written at random. Translated code finds those lines in a hash table.
+//! It knows each line that a runahead has come to, and copies one at its first store, since a table is written at random.
 //! A whole page that is written in several places is copied whole, and a window then shows the copy at no cost.
 
 use rustc_hash::FxHashMap;
-use spanvm_memory::{Frame, LineBytes, LineFrame};
+use spanvm_memory::{Frame, LineFrame};
 use spanvm_units::{Access, LINE_BYTES, LineNumber, PAGE_BYTES, PAGE_LINES};
 
 use super::Want;
+use crate::assist::Ahead;
 use crate::mmu::offset_of;
 
-const LINES_PER_SCALE: usize = 2048;
-const MOST_LINES: usize = 2 * LINES_PER_SCALE;
+/// It can know so many lines.
+pub(super) const MOST_LINES: usize = 8192;
+const MANY_LINES: usize = 96;
 const MOST_COPIED_PAGES: usize = 64;
 /// A page is copied once so many of its lines have been.
 const LINES_BEFORE_COPY: u32 = 6;
 
 /// The hash table is probed linearly, and is never more than half full.
-pub(crate) const SLOTS: usize = 2 * MOST_LINES;
+const SLOTS: usize = 2 * MOST_LINES;
 /// The top bits of a key times this choose its first slot.
-pub(crate) const SCATTER: u64 = 0x9e37_79b9_7f4a_7c15;
-/// The keys of a slot that has never been used, and of one whose line has moved to a copy of its page.
-const EMPTY: u64 = 0;
-const MOVED: u64 = 2;
-
-#[derive(Clone, Copy, Default)]
-#[repr(C)]
-pub(crate) struct Slot {
-    /// The virtual address of a line's last byte.
-    key: u64,
-    /// What turns a virtual address in the line into the host's.
-    pub addend: u64,
-}
+const SCATTER: u64 = 0x9e37_79b9_7f4a_7c15;
+/// The key of a line that has moved to a copy of its page.
+const MOVED: u64 = 0;
 
 /// A runahead's stores. Its frames are never freed, so it must be used again.
 pub(super) struct StoreBuffer {
-    slots: Box<Slots>,
-    /// In the order in which their content lies in the frames.
+    /// Each is the position of a line plus one, or zero.
+    slots: Box<[u16; SLOTS]>,
+    /// In the order in which they were added.
     lines: Vec<BufferedLine>,
     most_lines: usize,
     line_frames: Vec<Frame>,
+    /// How many lines are in those.
+    line_copies: usize,
     /// The whole pages that have been written. No window may show their own frames.
     pages: FxHashMap<u64, WrittenPage>,
     page_frames: Vec<Frame>,
@@ -47,22 +42,28 @@ pub(super) struct StoreBuffer {
     copies: usize,
 }
 
-/// The part that translated code uses.
-#[repr(C)]
-pub(crate) struct Slots {
-    slots: [Slot; SLOTS],
-    /// Whether each slot's line has been written.
-    pub written: [bool; SLOTS],
-    /// The position of each slot's line in [`StoreBuffer::lines`].
-    positions: [u16; SLOTS],
-}
-
 struct BufferedLine {
-    slot: usize,
+    /// The virtual address of its last byte.
+    key: u64,
+    frame: LineFrame,
+    is_writable: bool,
+    slot: u16,
     origin: Option<Origin>,
 }
 
-/// The line that a copy stands for, if the node may lack it.
+/// Where a line's bytes are.
+#[derive(Clone, Copy)]
+pub(crate) struct Content {
+    pub frame: LineFrame,
+    /// Whether that is a copy which has been written. Any other may be the guest's, or may stand for many lines.
+    is_writable: bool,
+}
+
+/// The slot that would take a line.
+#[derive(Clone, Copy)]
+pub(super) struct Vacancy(usize);
+
+/// The line that one stands for, if the node may lack it.
 #[derive(Clone, Copy)]
 pub(super) struct Origin {
     pub line: LineNumber,
@@ -79,21 +80,32 @@ enum WrittenPage {
 
 impl Default for StoreBuffer {
     fn default() -> Self {
-        let slots = Box::new(Slots { slots: [Slot::default(); _], written: [false; _], positions: [0; _] });
-        let (lines, line_frames, pages, page_frames, copies) = Default::default();
-        Self { slots, lines, most_lines: LINES_PER_SCALE, line_frames, pages, page_frames, copies }
+        let (lines, line_frames, line_copies, pages, page_frames, copies) = Default::default();
+        let slots = Box::new([0; SLOTS]);
+        Self { slots, lines, most_lines: MOST_LINES, line_frames, line_copies, pages, page_frames, copies }
+    }
+}
+
+impl Content {
+    pub fn ahead(self, address: u64) -> Ahead {
+        Ahead::Line { at: self.frame.address() + address as usize % LINE_BYTES, is_copy: self.is_writable }
     }
 }
 
 impl StoreBuffer {
-    #[inline]
-    pub fn slots(&mut self) -> &mut Slots {
-        &mut self.slots
+    /// Sets its size, while it is empty.
+    pub fn limit_to(&mut self, lines: usize) {
+        self.most_lines = MOST_LINES.min(lines);
     }
 
-    /// Sets its size, while it is empty.
-    pub fn scale_to(&mut self, scale: usize) {
-        self.most_lines = MOST_LINES.min(scale * LINES_PER_SCALE);
+    /// Whether it is likely to get a great many more.
+    pub fn has_many_lines(&self) -> bool {
+        self.lines.len() >= MANY_LINES
+    }
+
+    /// Says that this core is about to come to many lines.
+    pub fn expect_many(&self) {
+        spanvm_memory::prefetch_all(&*self.slots);
     }
 
     /// How many more lines it can take.
@@ -101,36 +113,40 @@ impl StoreBuffer {
         self.most_lines - self.lines.len()
     }
 
-    /// The copy of an address's line.
+    /// An address's line, which for a write is a copy.
     #[inline]
-    pub fn line(&mut self, address: u64, access: Access) -> Option<LineFrame> {
-        let slot = self.probe(address).ok()?;
-        let slots = self.slots();
-        slots.written[slot] |= access == Access::Write;
-        let position = slots.positions[slot].into();
-        Some(self.line_frame(position))
+    pub fn line(&mut self, address: u64, access: Access) -> Result<Content, Vacancy> {
+        let position = self.probe(address)?;
+        let BufferedLine { frame, is_writable, .. } = self.lines[position];
+        let content = self.allow(Content { frame, is_writable }, access);
+        (self.lines[position].frame, self.lines[position].is_writable) = (content.frame, content.is_writable);
+        Ok(content)
     }
 
-    /// Takes in a line that it does not have, and has room for.
+    /// Takes in a line that it has just been found to lack, and has room for. It only reads `original`.
+    #[inline]
     pub fn add_line(
         &mut self,
-        address: u64,
-        bytes: &LineBytes,
+        (address, Vacancy(slot)): (u64, Vacancy),
+        original: LineFrame,
         origin: Option<Origin>,
         access: Access,
-    ) -> LineFrame {
-        let (slot, position) = (self.probe(address).expect_err("the line is new"), self.lines.len());
-        assert!(position < MOST_LINES);
-        if position / PAGE_LINES == self.line_frames.len() {
-            self.line_frames.push(Frame::leak());
-        }
-        let (copy, slots) = (self.line_frame(position), self.slots());
-        let addend = (copy.address() as u64).wrapping_sub(address & !(LINE_BYTES as u64 - 1));
-        slots.slots[slot] = Slot { key: key_of(address), addend };
-        (slots.written[slot], slots.positions[slot]) = (access == Access::Write, position as u16);
-        copy.write(bytes);
-        self.lines.push(BufferedLine { slot, origin });
-        copy
+    ) -> Content {
+        assert!(self.lines.len() < MOST_LINES && self.slots[slot] == 0);
+        let content @ Content { frame, is_writable } =
+            self.allow(Content { frame: original, is_writable: false }, access);
+        self.lines.push(BufferedLine { key: key_of(address), frame, is_writable, slot: slot as u16, origin });
+        self.slots[slot] = self.lines.len() as u16;
+        content
+    }
+
+    /// Whether the last line that it took in is the one before an address's, and was no guess.
+    #[inline]
+    pub fn has_just_had_line_before(&self, address: u64) -> bool {
+        self.lines.last().is_some_and(|last| {
+            last.key.wrapping_add(LINE_BYTES as u64) == key_of(address)
+                && last.origin.is_some_and(|it| it.held.is_some())
+        })
     }
 
     /// The copy of an address's page.
@@ -185,11 +201,11 @@ impl StoreBuffer {
     /// Drops its lines, and lists those that the node lacks for what was done to them. The copies of pages stay.
     pub fn drain(&mut self, mut want: impl FnMut(Want)) {
         self.pages.retain(|_, page| matches!(page, WrittenPage::Copied(_)));
-        let slots = &mut self.slots;
-        for BufferedLine { slot, origin } in self.lines.drain(..) {
-            slots.slots[slot].key = EMPTY;
+        self.line_copies = 0;
+        for BufferedLine { is_writable, slot, origin, .. } in self.lines.drain(..) {
+            self.slots[usize::from(slot)] = 0;
             let Some(Origin { line, held, permitted }) = origin else { continue };
-            let access = if slots.written[slot] { permitted } else { Access::Read };
+            let access = if is_writable { permitted } else { Access::Read };
             if held < Some(access) {
                 want(Want::Line(line, access));
             }
@@ -203,31 +219,40 @@ impl StoreBuffer {
     }
 
     fn move_line(&mut self, address: u64, to: LineFrame) {
-        if let Ok(slot) = self.probe(address) {
-            let slots = self.slots();
-            slots.slots[slot].key = MOVED;
-            let position = slots.positions[slot].into();
-            to.write(&self.line_frame(position).to_bytes());
+        if let Ok(position) = self.probe(address) {
+            self.lines[position].key = MOVED;
+            to.write(&self.lines[position].frame.to_bytes());
         }
     }
 
-    /// The slot that has an address's line, or else the one that would take it.
+    /// The position of an address's line.
     #[inline]
-    fn probe(&self, address: u64) -> Result<usize, usize> {
-        let (key, slots) = (key_of(address), &self.slots.slots);
+    fn probe(&self, address: u64) -> Result<usize, Vacancy> {
+        let key = key_of(address);
         let mut slot = (key.wrapping_mul(SCATTER) >> (u64::BITS - SLOTS.ilog2())) as usize;
         loop {
-            match slots[slot].key {
-                EMPTY => return Err(slot),
-                found if found == key => return Ok(slot),
-                _ => slot = (slot + 1) % SLOTS,
+            let position = usize::from(self.slots[slot]).checked_sub(1).ok_or(Vacancy(slot))?;
+            if self.lines[position].key == key {
+                return Ok(position);
             }
+            slot = (slot + 1) % SLOTS;
         }
     }
 
+    /// Copies a line, if an access needs that.
     #[inline]
-    fn line_frame(&self, position: usize) -> LineFrame {
-        LineFrame::containing(self.line_frames[position / PAGE_LINES], position % PAGE_LINES * LINE_BYTES)
+    fn allow(&mut self, content: Content, access: Access) -> Content {
+        if content.is_writable || access == Access::Read {
+            return content;
+        }
+        let (frame, offset) = (self.line_copies / PAGE_LINES, self.line_copies % PAGE_LINES * LINE_BYTES);
+        if frame == self.line_frames.len() {
+            self.line_frames.push(Frame::leak());
+        }
+        self.line_copies += 1;
+        let copy = LineFrame::containing(self.line_frames[frame], offset);
+        copy.write(&content.frame.to_bytes());
+        Content { frame: copy, is_writable: true }
     }
 }
 

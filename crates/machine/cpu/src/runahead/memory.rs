@@ -2,10 +2,11 @@
 //!
 //! This is the only way in which it reaches data. It is never given a frame or a line of the guest's to write.
 
-use spanvm_memory::{Frame, LineBytes, LineFrame};
-use spanvm_units::{Access, LINE_BYTES, LineNumber, PAGE_BYTES};
+use spanvm_memory::{Frame, LineFrame};
+use spanvm_units::{Access, LineNumber, PAGE_BYTES};
 
-use super::buffer::Origin;
+use super::buffer::{Content, Origin, Vacancy};
+use super::policy::Guess;
 use super::{Speculation, Want};
 use crate::mmu::{FOR_DATA, Mmu, Obstacle, Spot, offset_of};
 use crate::trap::{Exception, Purpose};
@@ -18,11 +19,20 @@ const NULL_BYTES: u64 = 1 << 16;
 pub(super) enum Sight {
     /// Its whole page.
     Page(Frame, Translation),
-    Line(LineBytes, Origin),
+    Line(LineFrame, Origin),
     /// Its line is on another node, or a page table is.
     Absent(Option<Origin>),
     /// The guest has yet to map it, and will most likely map zeros.
     Unmapped,
+    NotRam,
+}
+
+/// What serves a runahead's access.
+pub(crate) enum Found {
+    Line(Content),
+    /// A line that has only now been guessed. [`Speculation::handle_guess`] must hear of it.
+    Guess(Content),
+    Page(Frame),
     NotRam,
 }
 
@@ -31,8 +41,9 @@ impl Sight {
     pub fn word(&self, address: u64) -> Option<u64> {
         match self {
             Sight::Page(frame, _) => Some(frame.load::<8>(offset_of(address))),
-            Sight::Line(bytes, _) => {
-                Some(u64::from_le_bytes(*bytes[address as usize % LINE_BYTES..].first_chunk()?))
+            &Sight::Line(line, _) => {
+                let Spot { frame, offset, .. } = Spot::in_line(line, address);
+                Some(frame.load::<8>(offset))
             }
             _ => None,
         }
@@ -41,43 +52,73 @@ impl Sight {
 
 impl Mmu<'_> {
     /// As [`Mmu::spot`]. When it has made a guess it fails once, so that the hart can be saved.
-    #[inline]
     pub(crate) fn spot_ahead(&mut self, address: u64, access: Access) -> Result<Option<Spot>, Obstacle> {
+        match self.find_ahead(address, access)? {
+            Found::Line(line) => Ok(Some(Spot::in_line(line.frame, address))),
+            Found::Guess(_) => Err(Obstacle::Guessed),
+            Found::Page(frame) => Ok(Some(Spot::in_page(frame, address))),
+            Found::NotRam => Ok(None),
+        }
+    }
+
+    #[inline(always)]
+    pub(crate) fn find_ahead(&mut self, address: u64, access: Access) -> Result<Found, Obstacle> {
         let buffer = &mut self.speculation().buffer;
-        if let Some(line) = buffer.line(address, access) {
-            return Ok(Some(Spot::in_line(line, address)));
-        } else if let Some(copy) = buffer.page(address) {
-            return Ok(Some(self.show_copy(address, copy)));
+        let place = match buffer.line(address, access) {
+            Ok(line) => return Ok(Found::Line(line)),
+            Err(vacancy) => (address, vacancy),
+        };
+        if let Some(copy) = buffer.page(address) {
+            return Ok(self.show_copy(address, copy));
         } else if buffer.room() == 0 {
             return Err(Obstacle::DeadEnd);
         }
-        let (bytes, origin) = match self.look(address)? {
-            Sight::Page(frame, translation) => {
-                return Ok(Some(self.spot_in_whole_page(address, access, frame, translation)));
+        let (original, origin) = match self.look(address)? {
+            Sight::Line(_, origin) | Sight::Absent(Some(origin))
+                if self.speculation().ends_at(origin.line) =>
+            {
+                return Err(Obstacle::DeadEnd);
             }
-            Sight::Line(bytes, origin) => (bytes, Some(origin)),
-            Sight::Unmapped => ([0; LINE_BYTES], None),
+            Sight::Line(line, origin) => (line, Some(origin)),
             Sight::Absent(origin) => {
-                self.speculation().guess(address, origin, access);
-                return Err(Obstacle::Guessed);
+                origin.inspect(|origin| self.want_sequel(address, origin.line));
+                return Ok(Found::Guess(self.speculation().guess(place, origin, access)));
             }
-            Sight::NotRam => return Ok(None),
+            Sight::Page(frame, translation) => {
+                return Ok(self.find_in_page(place, access, frame, translation));
+            }
+            Sight::Unmapped => (Guess::Zeros.line(), None),
+            Sight::NotRam => return Ok(Found::NotRam),
         };
-        Ok(Some(Spot::in_line(self.speculation().buffer.add_line(address, &bytes, origin, access), address)))
+        Ok(Found::Line(self.speculation().buffer.add_line(place, original, origin, access)))
     }
 
-    /// Copies a line that has come into the buffer.
+    /// A run of probes that has left one line often leaves the next, which costs far less than another pass.
+    #[inline]
+    fn want_sequel(&mut self, address: u64, line: LineNumber) {
+        let (speculation, next) = (self.speculation(), LineNumber(line.0 + 1));
+        if speculation.is_limited()
+            && speculation.buffer.has_just_had_line_before(address)
+            && next.page() == line.page()
+            && self.bus.lines().is_some_and(|lines| !lines.foresee(next))
+        {
+            self.speculation().wanted.push(Want::Line(next, Access::Read));
+        }
+    }
+
+    /// Shows the buffer a line that has come, and has the host fetch it.
     pub(super) fn take_in(&mut self, address: u64) {
         let buffer = &mut self.speculation().buffer;
         if buffer.room() > 0
-            && buffer.line(address, Access::Read).is_none()
+            && let Err(vacancy) = buffer.line(address, Access::Read)
             && let Some(translation) = self.tlb.leaf(address)
             && let Some(line) = line_of(address, translation)
-            && let Some((bytes, held)) = self.bus.lines().and_then(|lines| lines.peek(line))
+            && let Some((frame, held, _)) = self.bus.lines().and_then(|lines| lines.preview(line, false))
             && self.regime.permits(translation.flags, Purpose::Load)
         {
+            spanvm_memory::prefetch(frame.address());
             let origin = Origin { line, held: Some(held), permitted: permitted(translation) };
-            self.speculation().buffer.add_line(address, &bytes, Some(origin), Access::Read);
+            self.speculation().buffer.add_line((address, vacancy), frame, Some(origin), Access::Read);
         }
     }
 
@@ -91,18 +132,18 @@ impl Mmu<'_> {
         }
     }
 
-    fn spot_in_whole_page(
+    fn find_in_page(
         &mut self,
-        address: u64,
+        place @ (address, _): (u64, Vacancy),
         access: Access,
         frame: Frame,
         translation: Translation,
-    ) -> Spot {
+    ) -> Found {
         if access == Access::Write {
             self.note_first_store(address, translation);
         } else if !self.speculation().buffer.is_page_written(address) {
             self.tlb.show_data(address, self.reach);
-            return Spot::in_page(frame, address);
+            return Found::Page(frame);
         }
         let buffer = &mut self.speculation().buffer;
         if buffer.count_line_of_page(address)
@@ -110,8 +151,13 @@ impl Mmu<'_> {
         {
             return self.show_copy(address, copy);
         }
-        let bytes = LineFrame::containing(frame, offset_of(address)).to_bytes();
-        Spot::in_line(buffer.add_line(address, &bytes, None, access), address)
+        // The frame is on loan only for this run, so even a load takes a copy.
+        Found::Line(buffer.add_line(
+            place,
+            LineFrame::containing(frame, offset_of(address)),
+            None,
+            Access::Write,
+        ))
     }
 
     /// A whole page is about to be written. If that is new, its frame is hidden, and the right to write it is wanted.
@@ -129,9 +175,9 @@ impl Mmu<'_> {
         }
     }
 
-    fn show_copy(&mut self, address: u64, copy: Frame) -> Spot {
+    fn show_copy(&mut self, address: u64, copy: Frame) -> Found {
         self.tlb.show_copy(address & !(PAGE_BYTES as u64 - 1), copy, self.reach);
-        Spot::in_page(copy, address)
+        Found::Page(copy)
     }
 
     #[inline(always)]
@@ -142,6 +188,11 @@ impl Mmu<'_> {
         {
             return Ok(self.look_beyond_tlb(address, translation));
         }
+        self.look_without_leaf(address)
+    }
+
+    #[inline(never)]
+    fn look_without_leaf(&mut self, address: u64) -> Result<Sight, Obstacle> {
         let translation = match self.translate_exactly(address, Purpose::Load) {
             Ok(translation) => translation,
             Err(Obstacle::Miss(page, access)) => {
@@ -167,8 +218,12 @@ impl Mmu<'_> {
     fn look_beyond_tlb(&mut self, address: u64, translation: Translation) -> Sight {
         let Some(line) = line_of(address, translation) else { return Sight::NotRam };
         let origin = |held| Origin { line, held, permitted: permitted(translation) };
-        let sight = match self.bus.lines().and_then(|lines| lines.peek(line)) {
-            Some((bytes, held)) => Sight::Line(bytes, origin(Some(held))),
+        let is_in_pass = self.speculation().rounds == 0;
+        let sight = match self.bus.lines().and_then(|lines| lines.preview(line, is_in_pass)) {
+            Some((frame, held, is_used)) => {
+                self.speculation().unused_lines += u32::from(!is_used);
+                Sight::Line(frame, origin(Some(held)))
+            }
             None if self.bus.is_rented(line.page()) => Sight::Absent(Some(origin(None))),
             None => match self.frame(self.tlb.shown(), address, translation, Access::Read, FOR_DATA) {
                 Ok(frame) => return frame.map_or(Sight::NotRam, |frame| Sight::Page(frame, translation)),
@@ -176,9 +231,6 @@ impl Mmu<'_> {
             },
         };
         self.speculation().has_touched_lines = true;
-        if matches!(sight, Sight::Line(..)) && self.speculation().rounds == 0 {
-            self.bus.lines().inspect(|lines| _ = lines.foresee(line));
-        }
         sight
     }
 

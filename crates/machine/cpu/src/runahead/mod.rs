@@ -2,22 +2,23 @@
 //!
 //! A *pass* runs the copy for hundreds of thousands of instructions, on guesses for whatever is absent. When the lines
 //! that it wanted have come, each *round* of [resumptions](resumption) finds those that they lead to. Then the real
-//! hart runs, and seldom misses.
+//! hart runs, and seldom misses. Chunks have no rounds: they follow [links], and their [planner] has a pass run again.
 //!
 //! Nothing that the copy does counts. Its stores stay in a [buffer], it sets no bit in a page table, and it takes no
 //! interrupt. It ends at an exception, at a device, and at any instruction that would change its privilege or its
 //! translations. It does use its vCPU's TLB, and so reads only frames that are on loan, and leaves the TLB warm.
 
-pub(crate) mod buffer;
+mod buffer;
 mod links;
 pub(crate) mod locks;
 mod memory;
+mod planner;
 mod policy;
 mod resumption;
 mod sites;
 mod speculation;
+mod stride;
 mod sweep;
-mod tariff;
 
 use std::mem;
 use std::ops::RangeInclusive;
@@ -32,17 +33,22 @@ use crate::instruction::Register;
 use crate::mmu::Mmu;
 use crate::{Bus, Exit, Hart, Tlb};
 pub use links::{Company, Links};
+pub(crate) use memory::Found;
+pub use planner::Planner;
 pub use policy::Plan;
 use policy::Policy;
 use resumption::STACK_BYTES;
 use sites::{Exploration, Sites};
 pub(crate) use speculation::Speculation;
+use stride::Stride;
+pub use stride::{Findings, Limits};
 pub use sweep::{Sweep, Swept};
-pub use tariff::Tariff;
 
 /// A pass ends when it has run so long without touching a new line of a page that the node lacks.
 const DRY_INSTRUCTIONS: u64 = 48_000;
-/// A round is dearer beside a short pass.
+const MOST_ROUNDS: u32 = 8;
+/// A round takes a round trip, as a miss does, so it needs so many resumptions. It is dearer beside a short pass.
+const LEAST_RESUMPTIONS: usize = 4;
 const LEAST_RESUMPTIONS_IF_SHORT: usize = 12;
 const RESUMPTIONS_AT_ONCE: usize = 16;
 /// Before so many, the store buffer is emptied unless it has room for so many lines.
@@ -55,13 +61,11 @@ pub struct RunaheadOptions {
     pub depth_instructions: u64,
     /// Whether locks read as free.
     pub frees_locks: bool,
-    /// What its finds cost and save.
-    pub tariff: Tariff,
 }
 
 impl Default for RunaheadOptions {
     fn default() -> Self {
-        Self { depth_instructions: 512_000, frees_locks: true, tariff: Tariff::default() }
+        Self { depth_instructions: 512_000, frees_locks: true }
     }
 }
 
@@ -86,13 +90,15 @@ impl Want {
 pub struct Guessed {
     pc: u64,
     address: u64,
+    /// The copy's count of instructions.
+    retired: u64,
     /// The line.
     pub line: LineNumber,
 }
 
 /// One vCPU's runahead. It may be replaced by a new one at any time.
 ///
-/// From the start of a pass to the end of its last round it takes up to 1.3 MiB times its tariff's scale, and otherwise a few kilobytes.
+/// From the start of a pass to the end of its last round it takes up to 1.3 MiB, and otherwise a few kilobytes.
 pub struct Runahead {
     options: RunaheadOptions,
     policy: Policy,
@@ -108,6 +114,7 @@ pub struct Runahead {
 /// The numbers are of the copy's instructions, and of resumptions.
 enum Stage {
     Pass { ends_at: u64, is_dry_at: u64 },
+    Limited(Stride),
     Round { left: usize },
     Over,
 }
@@ -115,7 +122,7 @@ enum Stage {
 impl Runahead {
     /// One that has nothing to do.
     pub fn new(options: RunaheadOptions) -> Self {
-        let (policy, sites, hart) = (Policy::default(), Sites::new(options.tariff), Hart::new(VcpuId(0)));
+        let (policy, sites, hart) = (Policy::default(), Sites::default(), Hart::new(VcpuId(0)));
         let (speculation, began, instructions) = Default::default();
         Self { options, policy, sites, hart, speculation, stage: Stage::Over, began, instructions }
     }
@@ -127,25 +134,7 @@ impl Runahead {
         self.stop();
         let explorations = self.policy.judge(hart.retired(), |line| is_used(line) == Some(true));
         self.sites.learn(explorations, is_used);
-        if self.options.tariff.has_one_trail && self.sites.is_found_by_passes(hart.pc) {
-            self.policy.handle_unforeseen();
-        }
-        let plan = self.policy.advise(
-            hart.pc,
-            hart.get(Register::SP),
-            miss_instructions,
-            self.options.tariff.thrift,
-        );
-        if plan.is_some_and(Plan::is_deep) && self.options.tariff.has_one_trail {
-            let explorations = self.policy.judge(u64::MAX, |line| is_used(line) == Some(true));
-            self.sites.learn(explorations, is_used);
-        }
-        plan
-    }
-
-    /// The real hart must run so many instructions again, since a line was stale. That is likelier after a deeper pass.
-    pub fn handle_repeat(&mut self, instructions: u64) {
-        self.policy.handle_repeat(instructions);
+        self.policy.advise(hart.pc, hart.get(Register::SP), miss_instructions)
     }
 
     /// Begins a pass from where a hart is, and drops whatever is left of the last. With no plan, it guesses zeros and goes as
@@ -157,12 +146,44 @@ impl Runahead {
         let plan = self.policy.begin(hart.retired());
         let guess = plan.map(Plan::guess).unwrap_or_default();
         let depth = plan.map_or(u64::MAX, Plan::depth_instructions).min(self.options.depth_instructions);
-        let depth =
-            depth * if plan.is_some_and(Plan::is_deep) { self.options.tariff.scale as u64 } else { 1 };
-        let speculation = Speculation::begin(mem::take(&mut self.sites), guess, self.options.frees_locks);
+        let speculation =
+            Speculation::begin(mem::take(&mut self.sites), guess, self.options.frees_locks, None);
         (self.hart, self.began) = (hart.without_interrupts(), hart.retired());
         self.speculation = Some(speculation);
         self.stage = Stage::Pass { ends_at: self.began + depth, is_dry_at: self.began + DRY_INSTRUCTIONS };
+    }
+
+    /// Begins a pass that a [`Planner`] has advised. It also ends when it guesses a virtual line of the `border`, which are given by
+    /// their numbers, and before it uses the `end_of_trail`.
+    pub fn start_within(
+        &mut self,
+        hart: &Hart,
+        limits: Limits,
+        border: &[u64],
+        end_of_trail: Option<LineNumber>,
+    ) {
+        self.stop();
+        let mut speculation = Speculation::begin(
+            mem::take(&mut self.sites),
+            limits.guess,
+            self.options.frees_locks,
+            Some(limits.most_lines),
+        );
+        speculation.border.extend_from_slice(border);
+        speculation.end_of_trail = end_of_trail;
+        (self.hart, self.began) = (hart.without_interrupts(), hart.retired());
+        (self.speculation, self.stage) = (Some(speculation), Stage::Limited(Stride::new(self.began, limits)));
+    }
+
+    /// Ends such a pass.
+    pub fn take_findings(&mut self) -> Findings {
+        let (Stage::Limited(stride), Some(speculation)) = (&mut self.stage, &mut self.speculation) else {
+            return Findings::default();
+        };
+        speculation.drain();
+        let findings = stride.end(self.hart.retired(), speculation);
+        self.stop();
+        findings
     }
 
     /// The numbers of the passes whose lines the hart may yet use, of which the last is the latest.
@@ -173,10 +194,9 @@ impl Runahead {
     /// Begins a round, now that what was wanted has come. Says no if there is nothing more to look for.
     pub fn resume(&mut self) -> bool {
         self.end_stage();
-        let Tariff { least_resumptions, most_rounds, .. } = self.options.tariff;
-        let least = if self.policy.is_short() { LEAST_RESUMPTIONS_IF_SHORT } else { least_resumptions };
+        let least = if self.policy.is_short() { LEAST_RESUMPTIONS_IF_SHORT } else { LEAST_RESUMPTIONS };
         let goes_on =
-            |last: &&mut Speculation| last.resumptions.queue.len() >= least && last.rounds < most_rounds;
+            |last: &&mut Speculation| last.resumptions.queue.len() >= least && last.rounds < MOST_ROUNDS;
         let Some(speculation) = self.speculation.as_deref_mut().filter(goes_on) else {
             self.stop();
             return false;
@@ -190,23 +210,6 @@ impl Runahead {
     /// What the pass or round that has just ended would have missed. Some of it may be listed twice.
     pub fn take_wanted(&mut self) -> Vec<Want> {
         self.speculation.as_mut().map(|speculation| mem::take(&mut speculation.wanted)).unwrap_or_default()
-    }
-
-    /// Makes the pass that has just begun end when it guesses one of these virtual lines, which are given by their numbers.
-    pub fn end_at(&mut self, border: &[u64]) {
-        self.speculation.iter_mut().for_each(|speculation| speculation.border.extend_from_slice(border));
-    }
-
-    /// What the pass or round that has just ended has guessed, in order, if its tariff is for [`Links`].
-    pub fn take_guesses(&mut self) -> Vec<Guessed> {
-        self.speculation.as_mut().map(|speculation| mem::take(&mut speculation.guesses)).unwrap_or_default()
-    }
-
-    /// What the latest pass has found has led to another batch, by [`Links`].
-    pub fn handle_linked(&mut self, wanted: &[Want]) {
-        if let Some(speculation) = &mut self.speculation {
-            self.policy.handle_batch(0, wanted, &mut speculation.sites);
-        }
     }
 
     /// How many instructions its passes and rounds have run, once they have ended.
@@ -228,13 +231,14 @@ impl Runahead {
         let stop = hart.retired().saturating_add(limit_instructions);
         let is_over = match &mut self.stage {
             Stage::Pass { ends_at, is_dry_at } => run_pass(core, *ends_at, is_dry_at, stop, attention),
+            Stage::Limited(stride) => run_limited(core, stride, stop, attention),
             Stage::Round { left } => run_round(core, left, stop, attention),
             Stage::Over => true,
         };
         let Assist { hart, tlb, .. } = core.assist();
         mem::swap(hart, &mut self.hart);
         self.speculation = Some(tlb.end_speculating());
-        if is_over {
+        if is_over && !matches!(self.stage, Stage::Limited(_)) {
             self.end_stage();
         }
         is_over
@@ -307,6 +311,27 @@ fn run_pass(
     }
 }
 
+/// The same for a pass that has [`Limits`].
+fn run_limited(core: &mut impl Core, stride: &mut Stride, stop: u64, attention: &AtomicBool) -> bool {
+    let Assist { hart, tlb, bus } = core.assist();
+    Mmu::new(hart, tlb, bus).copy_page(hart.get(Register::SP));
+    let mut is_warm = false;
+    loop {
+        let Assist { hart, tlb, bus } = core.assist();
+        if !is_warm && speculation(tlb).buffer.has_many_lines() {
+            is_warm = true;
+            speculation(tlb).buffer.expect_many();
+            bus.lines().inspect(|cache| cache.expect_many());
+        }
+        let (retired, piece) = (hart.retired(), stride.next_piece(hart.retired(), speculation(tlb)));
+        if piece == 0 || retired >= stop || attention.load(Relaxed) {
+            return piece == 0;
+        } else if core.run(piece.min(stop - retired), attention) != Exit::Limit {
+            return true;
+        }
+    }
+}
+
 /// The same for a round. It stops only between batches of resumptions, which are short.
 fn run_round(core: &mut impl Core, left: &mut usize, stop: u64, attention: &AtomicBool) -> bool {
     while *left > 0 && core.assist().hart.retired() < stop && !attention.load(Relaxed) {
@@ -335,9 +360,7 @@ fn run_resumption<C: Core>(core: &mut C) {
     let Assist { hart, tlb, .. } = core.assist();
     let (before, Speculation { resumptions, buffer, .. }) = (hart.retired(), speculation(tlb));
     let from = resumptions.restore_next(hart, buffer).expect("the round has one left");
-    speculation(tlb).longest_instructions = from.longest_instructions;
-    let has_found = core.run(from.reach.instructions.min(from.longest_instructions) - C::OVERRUN, &NEVER)
-        == Speculation::FOUND;
+    let has_found = core.run(from.reach.instructions - C::OVERRUN, &NEVER) == Speculation::FOUND;
     if from.reach.explores {
         let Assist { hart, tlb, .. } = core.assist();
         let Speculation { sites, last_miss, .. } = speculation(tlb);
@@ -348,7 +371,7 @@ fn run_resumption<C: Core>(core: &mut C) {
 
 /// Looks at memory as a pass does, and returns what that has wanted.
 fn speculate(hart: &Hart, tlb: &mut Tlb, bus: &mut impl Bus, look: impl FnOnce(&mut Mmu)) -> Vec<Want> {
-    tlb.begin_speculating(Speculation::begin(Default::default(), Default::default(), false));
+    tlb.begin_speculating(Speculation::begin(Default::default(), Default::default(), false, None));
     look(&mut Mmu::new(hart, tlb, bus));
     let mut speculation = tlb.end_speculating();
     let wanted = mem::take(&mut speculation.wanted);

@@ -1,4 +1,4 @@
-//! Whether to run ahead at a miss, how far, and on which guess. It is only advice.
+//! Whether to run ahead at a miss of an owned line, how far, and on which guess. It is only advice.
 //!
 //! No one answer suits even one program. A loop over a table wants a deep pass. A walk through a graph wants a short one at
 //! every step, which finds all neighbours at once. A Bloom filter shows all of a key's probes only if it seems to say yes.
@@ -8,21 +8,24 @@
 //! A pass is judged by a sample of the lines that it wanted, once the real hart has used the last of those or has run far beyond it.
 
 use std::collections::VecDeque;
+use std::sync::LazyLock;
 
 use rustc_hash::FxHashMap;
-use spanvm_memory::LineBytes;
+use spanvm_memory::{Frame, LineFrame};
 use spanvm_units::{LINE_BYTES, LineNumber};
 
 use super::Want;
 use super::sites::{Exploration, Sites};
-use super::tariff::Thrift;
 
 /// What it costs to begin a pass.
 const START_INSTRUCTIONS: u64 = 6_000;
 /// How far a pass may go. From the third on, it is *deep*.
 const DEPTHS: [u64; 4] = [3_000, 24_000, 128_000, 512_000];
-/// An instruction that a chunk runs on lines costs so much, with its share of the commit.
-const REPEATED_INSTRUCTION_COST: u64 = 3;
+/// What one more line in a batch costs.
+const LINE_INSTRUCTIONS: u64 = 2_000;
+/// Once all plans have been tried, the price of a trial is doubled so many times: usually, and if no plan has paid.
+const USUAL_THRIFT: u32 = 2;
+const THRIFT_IN_VAIN: u32 = 6;
 const PLANS: usize = 2 * DEPTHS.len();
 const COST_PER_TRIAL_COST: u64 = 24;
 /// What is left of a plan's record when it is judged again.
@@ -105,8 +108,15 @@ struct Pass {
 }
 
 impl Guess {
-    pub fn bytes(self) -> LineBytes {
-        [if self == Self::Zeros { 0 } else { u8::MAX }; LINE_BYTES]
+    /// A line of it, which must not be written.
+    #[inline]
+    pub fn line(self) -> LineFrame {
+        static LINES: LazyLock<Frame> = LazyLock::new(|| {
+            let frame = Frame::leak();
+            frame.write(LINE_BYTES, &[u8::MAX; LINE_BYTES]);
+            frame
+        });
+        LineFrame::containing(*LINES, if self == Self::Zeros { 0 } else { LINE_BYTES })
     }
 }
 
@@ -149,22 +159,15 @@ impl Policy {
         explorations
     }
 
-    /// A pass would have found that miss. So the trail has ended, unless much of it is left.
-    pub fn handle_unforeseen(&mut self) {
-        if self.unjudged.iter().all(|pass| !pass.is_deep() || pass.trail - pass.followed <= LONGEST_GAP) {
-            self.misses_since_trail = MOST_MISSES_ON_TRAIL;
-        }
-    }
-
     /// Advises for that miss, which would cost so much if it were only waited for.
-    pub fn advise(&mut self, pc: u64, sp: u64, miss_instructions: u64, thrift: Thrift) -> Option<Plan> {
+    pub fn advise(&mut self, pc: u64, sp: u64, miss_instructions: u64) -> Option<Plan> {
         if self.origins.len() == MOST_ORIGINS {
             self.origins.clear();
         }
         let is_on_trail =
             self.misses_since_trail < MOST_MISSES_ON_TRAIL && self.unjudged.iter().any(Pass::is_deep);
         let origin = Origin { pc, sp, is_on_trail };
-        let plan = self.origins.entry(origin).or_default().choose(miss_instructions, is_on_trail, thrift);
+        let plan = self.origins.entry(origin).or_default().choose(miss_instructions, is_on_trail);
         (self.advised, self.miss_instructions) = (plan.map(|plan| (origin, plan)), miss_instructions);
         plan
     }
@@ -188,19 +191,11 @@ impl Policy {
         lines.dedup_by_key(|line| line.page());
         let runs = lines.chunks(lines.len().div_ceil(SAMPLES_PER_BATCH).max(1));
         pass.samples.extend(runs.map(|run| (run[run.len() - 1], run.len() as u32)));
-        pass.instructions += instructions + lines.len() as u64 * sites.tariff.line_instructions;
-        pass.round_trips += wanted.len().div_ceil(2).min(sites.tariff.most_trips_per_batch) as u64;
+        pass.instructions += instructions + lines.len() as u64 * LINE_INSTRUCTIONS;
+        pass.round_trips += u64::from(!wanted.is_empty());
         pass.explorations.append(&mut sites.unproven);
         if pass.depth.is_none() {
             (pass.depth, pass.trail) = (Some(instructions), pass.samples.len());
-        }
-    }
-
-    /// So many instructions on the latest pass's lines must be run again, and committed again.
-    pub fn handle_repeat(&mut self, instructions: u64) {
-        if let Some(pass) = self.unjudged.back_mut() {
-            pass.instructions += instructions * REPEATED_INSTRUCTION_COST;
-            pass.round_trips += 1;
         }
     }
 
@@ -217,14 +212,14 @@ impl Policy {
 
 impl Lessons {
     /// On a trail, a deep pass would seem to pay by finding early what the next would find anyway.
-    fn choose(&mut self, miss_instructions: u64, is_on_trail: bool, thrift: Thrift) -> Option<Plan> {
+    fn choose(&mut self, miss_instructions: u64, is_on_trail: bool) -> Option<Plan> {
         let trial =
             Some(Plan(self.next_trial)).filter(|plan| !(is_on_trail && plan.is_deep())).unwrap_or(Plan(0));
         let price = (START_INSTRUCTIONS + 2 * trial.depth_instructions()) << self.thrift;
         if let Some(left) = self.savings.checked_sub(price) {
             if trial.0 == 0 && self.records[0].used_lines > 0.0 {
                 self.thrift =
-                    if self.best(miss_instructions).is_some() { thrift.usual } else { thrift.in_vain };
+                    if self.best(miss_instructions).is_some() { USUAL_THRIFT } else { THRIFT_IN_VAIN };
             }
             (self.savings, self.next_trial) = (left, (trial.0 + 1) % PLANS);
             return Some(trial);

@@ -33,10 +33,6 @@ pub(super) struct Resumption {
     pub pc: u64,
     pub miss: Miss,
     pub reach: Reach,
-    /// The copy's count of instructions.
-    pub saved_at: u64,
-    /// The most that it may run, and any that it leads to.
-    pub longest_instructions: u64,
     /// Which of the [`Resumptions::states`] is its own.
     state: usize,
 }
@@ -68,14 +64,7 @@ impl Resumptions {
             state.stack_bytes = part.end;
             copy.read(offset_of(address), &mut state.stack[part]);
         }
-        Resumption {
-            pc: hart.pc,
-            miss,
-            reach,
-            saved_at: hart.retired,
-            longest_instructions: u64::MAX,
-            state: number,
-        }
+        Resumption { pc: hart.pc, miss, reach, state: number }
     }
 
     fn add_state(&mut self) -> usize {

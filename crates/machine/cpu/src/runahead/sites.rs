@@ -6,10 +6,10 @@
 use rustc_hash::FxHashMap;
 use spanvm_units::LineNumber;
 
-use super::Tariff;
-
 /// In instructions, the distances at which a resumption can be given up.
 const REACHES: [u64; 7] = [72, 104, 160, 256, 512, 1024, 2048];
+/// What a miss that blocks the real hart costs.
+const MISS_INSTRUCTIONS: u64 = 30_000;
 /// What it costs to save and to restore one. It runs slowly too, since each line that it touches is new to it.
 const RESUMPTION_INSTRUCTIONS: u64 = 600;
 const RESUMED_INSTRUCTION_COST: u64 = 3;
@@ -18,6 +18,7 @@ const PLAUSIBLE_INSTRUCTIONS: u64 = 256;
 /// A site is explored at one miss in so many until so many have told anything, and then less often.
 const FIRST_EXPLORED_ONE_IN: u32 = 4;
 const FIRST_EXPLORATIONS: u32 = 32;
+const LATER_EXPLORED_ONE_IN: u32 = 128;
 /// A site's counts are halved when it has been explored so often.
 const REMEMBERED_EXPLORATIONS: u32 = 512;
 const MOST_SITES: usize = 1024;
@@ -44,14 +45,11 @@ pub(super) struct Sites {
     sites: FxHashMap<u64, Site>,
     /// The explorations of the running round.
     pub unproven: Vec<Exploration>,
-    pub tariff: Tariff,
 }
 
 #[derive(Default)]
 struct Site {
     misses: u32,
-    /// How many more of its latest misses were in passes than in rounds.
-    lead_of_passes: i8,
     explorations: u32,
     /// How many explorations have found a line of use within each reach, and no shorter one.
     finds: [u32; REACHES.len()],
@@ -59,32 +57,22 @@ struct Site {
 }
 
 impl Sites {
-    pub fn new(tariff: Tariff) -> Self {
-        Self { tariff, ..Self::default() }
-    }
-
     /// An instruction has missed, in a pass or in a round. Says how far to resume from it, if at all.
-    pub fn handle_miss(&mut self, pc: u64, is_in_pass: bool) -> Option<Reach> {
+    pub fn handle_miss(&mut self, pc: u64) -> Option<Reach> {
         if self.sites.len() == MOST_SITES {
             self.sites.clear();
         }
         let site = self.sites.entry(pc).or_default();
         site.misses = site.misses.wrapping_add(1);
-        site.lead_of_passes = site.lead_of_passes.saturating_add(if is_in_pass { 1 } else { -1 });
         let one_in = if site.explorations < FIRST_EXPLORATIONS {
             FIRST_EXPLORED_ONE_IN
         } else {
-            self.tariff.explored_one_in
+            LATER_EXPLORED_ONE_IN
         };
         if site.misses % one_in == 1 {
             return Some(Reach { instructions: REACHES[REACHES.len() - 1], explores: true });
         }
         site.best_reach.map(|instructions| Reach { instructions, explores: false })
-    }
-
-    /// Whether an instruction's lines are mostly found by the pass itself.
-    pub fn is_found_by_passes(&self, pc: u64) -> bool {
-        self.sites.get(&pc).is_some_and(|site| site.lead_of_passes > 0)
     }
 
     pub fn handle_exploration(&mut self, exploration: Exploration) {
@@ -98,14 +86,14 @@ impl Sites {
             if let Some(site) = self.sites.get_mut(&pc).filter(|_| is_used(line) != Some(false)) {
                 let find = find
                     .filter(|&(distance, line)| is_used(line).unwrap_or(distance <= PLAUSIBLE_INSTRUCTIONS));
-                site.learn(find.map(|(distance, _)| distance), self.tariff.miss_instructions);
+                site.learn(find.map(|(distance, _)| distance));
             }
         }
     }
 }
 
 impl Site {
-    fn learn(&mut self, found_after: Option<u64>, miss_instructions: u64) {
+    fn learn(&mut self, found_after: Option<u64>) {
         self.explorations += 1;
         if let Some(distance) = found_after {
             self.finds[REACHES.partition_point(|&reach| reach <= distance).min(REACHES.len() - 1)] += 1;
@@ -113,14 +101,14 @@ impl Site {
         if self.explorations == REMEMBERED_EXPLORATIONS {
             (self.explorations, self.finds) = (self.explorations / 2, self.finds.map(|finds| finds / 2));
         }
-        self.best_reach = self.most_gainful_reach(miss_instructions);
+        self.best_reach = self.most_gainful_reach();
     }
 
     /// The reach at which the misses that are spared are worth most, less the instructions that are run.
-    fn most_gainful_reach(&self, miss_instructions: u64) -> Option<u64> {
+    fn most_gainful_reach(&self) -> Option<u64> {
         let mut spared = 0;
         let gains = REACHES.iter().zip(self.finds).filter_map(|(&reach, finds)| {
-            spared += u64::from(finds) * miss_instructions;
+            spared += u64::from(finds) * MISS_INSTRUCTIONS;
             let cost =
                 u64::from(self.explorations) * (RESUMPTION_INSTRUCTIONS + reach * RESUMED_INSTRUCTION_COST);
             Some((spared.checked_sub(cost)?, reach))

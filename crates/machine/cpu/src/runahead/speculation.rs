@@ -5,9 +5,9 @@ use std::mem;
 use std::sync::Mutex;
 use std::thread::{self, ThreadId};
 
-use spanvm_units::{Access, LINE_BYTES, PageNumber};
+use spanvm_units::{Access, LINE_BYTES, LineNumber, PageNumber};
 
-use super::buffer::{Origin, Slots, StoreBuffer};
+use super::buffer::{Content, MOST_LINES, Origin, StoreBuffer, Vacancy};
 use super::policy::Guess;
 use super::resumption::{Miss, Resumptions};
 use super::sites::Sites;
@@ -16,7 +16,8 @@ use crate::{Exit, Hart};
 
 /// A pass ends when it has saved so many, which take about 0.8 MiB.
 const MOST_RESUMPTIONS: usize = 1024;
-const MOST_MISSES_IN_LOOP: usize = 4;
+/// It also ends when it has come to so many lines, which its vCPU must be able to own at once.
+const MOST_OWNED_LINES: usize = 2048;
 const MOST_WANTED_PAGES: usize = 64;
 
 /// Those that are not in use. There are only as many as have been at once.
@@ -28,16 +29,19 @@ pub(crate) struct Speculation {
     pub(super) buffer: StoreBuffer,
     pub(super) wanted: Vec<Want>,
     wanted_pages: Vec<PageNumber>,
+    /// With this, the pass is [limited](super::Limits). It ends at so many guesses, which it keeps, and it has no resumptions.
+    most_guesses: Option<usize>,
     pub(super) guesses: Vec<Guessed>,
-    /// The virtual lines, by their numbers, at which the pass ends.
+    /// The virtual lines, by their numbers, at a guess of which it ends, and a line that it ends before.
     pub(super) border: Vec<u64>,
+    pub(super) end_of_trail: Option<LineNumber>,
+    /// How many lines it has come to that are here, and that the real hart has yet to use.
+    pub(super) unused_lines: u32,
     pub(super) resumptions: Resumptions,
     /// They are on loan from the [`Runahead`](super::Runahead).
     pub(super) sites: Sites,
     /// How many have begun.
     pub(super) rounds: u32,
-    /// That of the resumption that is running.
-    pub(super) longest_instructions: u64,
     guess: Guess,
     pub frees_locks: bool,
     /// Whether it has lately come to a new line of a page that the node lacks.
@@ -50,9 +54,15 @@ impl Speculation {
     pub const DEAD_END: Exit = Exit::Idle;
     pub const FOUND: Exit = Exit::Spin;
 
-    pub(super) fn begin(sites: Sites, guess: Guess, frees_locks: bool) -> Box<Self> {
+    pub(super) fn begin(
+        sites: Sites,
+        guess: Guess,
+        frees_locks: bool,
+        most_guesses: Option<usize>,
+    ) -> Box<Self> {
         let mut new = Self::take_spare().unwrap_or_default();
-        new.buffer.scale_to(sites.tariff.scale);
+        new.buffer.limit_to(if most_guesses.is_some() { MOST_LINES } else { MOST_OWNED_LINES });
+        (new.most_guesses, new.end_of_trail, new.unused_lines) = (most_guesses, None, 0);
         (new.sites, new.guess, new.frees_locks) = (sites, guess, frees_locks);
         (new.rounds, new.has_touched_lines) = (0, false);
         new
@@ -79,42 +89,42 @@ impl Speculation {
         sites
     }
 
+    pub(super) fn is_limited(&self) -> bool {
+        self.most_guesses.is_some()
+    }
+
+    pub(super) fn ends_at(&self, line: LineNumber) -> bool {
+        self.end_of_trail == Some(line)
+    }
+
     /// Puts a guess in the place of a line that is absent.
-    pub(super) fn guess(&mut self, address: u64, origin: Option<Origin>, access: Access) {
-        self.buffer.add_line(address, &self.guess.bytes(), origin, access);
-        self.last_miss = Miss { address, line: origin.map(|origin| origin.line) };
+    #[inline]
+    pub(super) fn guess(&mut self, place: (u64, Vacancy), origin: Option<Origin>, access: Access) -> Content {
+        self.last_miss = Miss { address: place.0, line: origin.map(|origin| origin.line) };
+        self.buffer.add_line(place, self.guess.line(), origin, access)
     }
 
     /// A line has been guessed for the hart's next instruction. Returns an exit if the hart is not to go on.
+    #[inline]
     pub fn handle_guess(&mut self, hart: &Hart) -> Option<Exit> {
-        if let Miss { address, line: Some(line) } = self.last_miss
-            && self.sites.tariff.has_links
-        {
-            self.guesses.push(Guessed { pc: hart.pc, address, line });
-            if self.rounds == 0 && self.border.contains(&(address / LINE_BYTES as u64)) {
-                return Some(Self::FOUND);
-            }
-        }
-        for earlier in self
-            .resumptions
-            .queue
-            .iter_mut()
-            .take(MOST_MISSES_IN_LOOP)
-            .filter(|it| self.rounds == 0 && it.pc == hart.pc)
-        {
-            let lap = (hart.retired - earlier.saved_at).saturating_add(self.sites.tariff.detour_instructions);
-            earlier.longest_instructions = earlier.longest_instructions.min(lap);
-        }
-        if let Some(reach) = self.sites.handle_miss(hart.pc, self.rounds == 0) {
-            let mut resumption = self.resumptions.save(hart, self.last_miss, reach, &self.buffer);
-            if self.rounds > 0 {
-                resumption.longest_instructions = self.longest_instructions;
-            }
+        let Some(most_guesses) = self.most_guesses else { return self.save_resumption(hart) };
+        let Miss { address, line } = self.last_miss;
+        self.guesses.push(Guessed { pc: hart.pc, address, line: line?, retired: hart.retired });
+        (self.guesses.len() >= most_guesses || self.is_at_border()).then_some(Self::FOUND)
+    }
+
+    #[inline]
+    pub(super) fn is_at_border(&self) -> bool {
+        self.guesses.last().is_some_and(|last| self.border.contains(&(last.address / LINE_BYTES as u64)))
+    }
+
+    fn save_resumption(&mut self, hart: &Hart) -> Option<Exit> {
+        if let Some(reach) = self.sites.handle_miss(hart.pc) {
+            let resumption = self.resumptions.save(hart, self.last_miss, reach, &self.buffer);
             let add = if self.rounds == 0 { VecDeque::push_front } else { VecDeque::push_back };
             add(&mut self.resumptions.queue, resumption);
         }
-        (self.rounds > 0 || self.resumptions.queue.len() == MOST_RESUMPTIONS * self.sites.tariff.scale)
-            .then_some(Self::FOUND)
+        (self.rounds > 0 || self.resumptions.queue.len() == MOST_RESUMPTIONS).then_some(Self::FOUND)
     }
 
     pub fn want_page(&mut self, page: PageNumber, access: Access) {
@@ -122,10 +132,6 @@ impl Speculation {
             self.wanted_pages.push(page);
             self.wanted.push(Want::Page(page, access));
         }
-    }
-
-    pub fn slots(&mut self) -> &mut Slots {
-        self.buffer.slots()
     }
 
     /// The virtual pages whose own frames the copy must not see.

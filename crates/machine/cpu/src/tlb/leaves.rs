@@ -42,6 +42,7 @@ pub(crate) struct Leaves {
     stamp: u64,
     has_pages: bool,
     has_superpages: bool,
+    revision: u64,
 }
 
 /// The host addresses of the arrays.
@@ -56,6 +57,8 @@ pub struct Arrays {
     pub superpages: usize,
     /// What live keys end with.
     pub stamp: u64,
+    /// It changes whenever an item does.
+    pub revision: u64,
 }
 
 /// The low bits of an item that has these flags. Every leaf is valid, so that bit is left out.
@@ -76,6 +79,7 @@ impl Default for Leaves {
             stamp: 1,
             has_pages: false,
             has_superpages: false,
+            revision: 0,
         }
     }
 }
@@ -87,6 +91,7 @@ impl Leaves {
             rows: self.rows.as_ptr().expose_provenance(),
             superpages: self.superpages.as_ptr().expose_provenance(),
             stamp: self.stamp,
+            revision: self.revision,
         }
     }
 
@@ -110,6 +115,10 @@ impl Leaves {
 
     /// Keeps a translation to RAM.
     pub fn show(&mut self, address: u64, translation: Translation) {
+        if self.translation(address) == Some(translation) {
+            return;
+        }
+        self.revision += 1;
         if translation.level > 0 {
             let item = superpage_item(address, translation).expect("RAM starts and ends with a superpage");
             self.take_row(address);
@@ -133,6 +142,7 @@ impl Leaves {
 
     /// Keeps whatever leads to RAM of the superpages in an address's row, which `find` gives by their first addresses.
     pub fn fill(&mut self, address: u64, find: impl Fn(u64) -> Option<Translation>) {
+        self.revision += 1;
         self.take_row(address);
         for address in row_around(address) {
             if let Some(item) = find(address).and_then(|translation| superpage_item(address, translation)) {
@@ -143,6 +153,7 @@ impl Leaves {
 
     /// Ends whatever maps an address.
     pub fn hide(&mut self, address: u64) {
+        self.revision += 1;
         if self.superpage(address).is_some() {
             self.superpages[superpage_index(address)] = 0;
         }
@@ -153,9 +164,9 @@ impl Leaves {
 
     pub fn clear(&mut self) {
         if std::mem::take(&mut self.has_pages) | std::mem::take(&mut self.has_superpages) {
-            self.stamp += 1;
+            (self.stamp, self.revision) = (self.stamp + 1, self.revision + 1);
             if self.stamp == PAGE_BYTES as u64 {
-                *self = Self::default();
+                *self = Self { revision: self.revision, ..Self::default() };
             }
         }
     }

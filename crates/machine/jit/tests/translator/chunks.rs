@@ -154,10 +154,11 @@ impl Rig {
         let (Self { tlb, memory, .. }, attention) = (self, AtomicBool::new(false));
         tlb.forget(DATA, None);
         memory.are_lines_used = true;
-        for (way, line) in LINES.into_iter().enumerate() {
-            memory.cache.assign(way, Some(line));
+        memory.cache.clear_footprints();
+        memory.cache.clear();
+        for line in LINES {
+            let way = memory.cache.add(line).unwrap();
             memory.cache.restrict(way, Rights { readable: !hot, writable: Words::ALL });
-            memory.cache.clear_footprint(way);
             memory.cache.frame(way).write(&to_bytes(&seen[way]));
         }
         memory.slacks.clear();
@@ -179,11 +180,15 @@ impl Rig {
             ([0, 1].map(|way| memory.cache.footprint(way).unwrap_or_default()), Proposal::default());
         for (way, line) in LINES.into_iter().enumerate() {
             let now = to_words(memory.cache.frame(way));
+            assert_eq!(to_words(memory.cache.original(way)), seen[way]);
             proposal.push(line, footprints[way], [&seen[way], &now], |words| {
                 memory.slacks.get(&(way, words)).copied()
             });
         }
         assert!(proposal.is_well_formed());
+        let mut listed = [Footprint::default(); 2];
+        memory.cache.footprints().for_each(|(way, footprint)| listed[way] = footprint);
+        assert_eq!(listed, footprints);
         Chunk { hart, footprints, proposal }
     }
 }

@@ -2,13 +2,14 @@
 
 use std::sync::atomic::AtomicBool;
 
-use spanvm_cpu::{Company, Exit, Hart, Links, Runahead, RunaheadOptions, Tariff, Tlb, Want};
+use spanvm_cpu::{Company, Exit, Hart, Links, Tlb, Want};
 use spanvm_jit::Translator;
 use spanvm_memory::LineCache;
 use spanvm_units::{Access, PAGE_BYTES, PageNumber};
 
+use crate::planner::Planned;
 use crate::ram::{Ram, page_of};
-use crate::runahead::{DRAW, Guest, NEAR, TABLE, Watched, finish};
+use crate::runahead::{DRAW, Guest, NEAR, TABLE, Watched};
 use crate::same_state::seeds;
 use crate::trial;
 
@@ -39,8 +40,7 @@ fn table(source: &str, link: u64) -> Guest {
             _ => 1,
         }
     });
-    // The items lie on a lattice, which crowds some sets of a smaller cache.
-    guest.ram.lines = Some(LineCache::new(1 << 16).unwrap());
+    guest.ram.lines = Some(LineCache::new(60_000).unwrap());
     let heads = Vec::from_iter((0..HEADS).flat_map(|head| address_of(head).to_le_bytes()));
     guest.ram.write(&mut guest.tlb, NEAR, &heads);
     guest
@@ -49,18 +49,17 @@ fn table(source: &str, link: u64) -> Guest {
 /// What a vCPU's chunks do at their misses.
 struct Seeker {
     links: Links,
-    runahead: Runahead,
+    passes: Planned,
     waits: u64,
     lines: u64,
 }
 
 impl Seeker {
     fn new() -> Self {
-        let runahead = Runahead::new(RunaheadOptions { tariff: Tariff::PEEKED, ..Default::default() });
-        Self { links: Links::default(), runahead, waits: 0, lines: 0 }
+        Self { links: Links::default(), passes: Planned::new(), waits: 0, lines: 0 }
     }
 
-    /// Runs until the program sets `s5`, and returns the waits and the lines meanwhile. There are no resumptions.
+    /// Runs until the program sets `s5`, and returns the waits and the lines meanwhile.
     fn run(&mut self, Guest { translator, hart, tlb, ram }: &mut Guest) -> (u64, u64) {
         (hart.x[21], self.waits, self.lines) = (0, 0, 0);
         while hart.x[21] == 0 {
@@ -69,7 +68,6 @@ impl Seeker {
                 false => translator.run(hart, tlb, ram, 10_000, &AtomicBool::new(false)),
             };
             if let Exit::Miss { page, .. } = exit {
-                ram.grant(tlb, page, Access::Write);
                 self.handle_miss(translator, hart, tlb, ram, page);
             }
         }
@@ -79,8 +77,7 @@ impl Seeker {
     /// Drops the lines that nothing has foreseen.
     fn sweep(&mut self, ram: &mut Ram) {
         self.links.handle_sweep(ram.cache());
-        let lines = Vec::from_iter(ram.cache().lines().filter(|&line| !ram.cache().take_foreseen(line)));
-        lines.into_iter().for_each(|line| ram.take_line(line, None));
+        ram.drop_unforeseen_lines();
     }
 
     fn handle_miss(
@@ -91,23 +88,24 @@ impl Seeker {
         ram: &mut Ram,
         page: PageNumber,
     ) {
-        let mut wanted = match self.links.handle_miss(hart, tlb, &mut Watched(ram), page) {
-            Company::Window(wanted) => {
-                self.sweep(ram);
-                wanted
-            }
-            _ if self.runahead.handle_miss(hart, ram, 40_000).is_some() => {
-                self.runahead.start(hart);
-                self.runahead.end_at(self.links.border());
-                let (wanted, guesses) =
-                    (finish(translator, &mut self.runahead, tlb, ram), self.runahead.take_guesses());
-                [wanted, self.links.handle_guesses(hart, tlb, &mut Watched(ram), &guesses)].concat()
-            }
-            Company::Item(wanted) => wanted,
-            Company::Unknown => Vec::new(),
+        let missed = ram.missed_line.take();
+        let company = self.links.handle_miss(hart, tlb, &mut Watched(ram), page);
+        let mut wanted = if let Company::Window(wanted) = company {
+            self.sweep(ram);
+            wanted
+        } else if let Some(limits) = self.passes.planner.handle_miss(hart, ram.cache()) {
+            let (found, _) = self.passes.pass((translator, hart, tlb, ram), limits, self.links.border());
+            [found.wanted, self.links.handle_guesses(hart, tlb, &mut Watched(ram), &found.guesses)].concat()
+        } else if let Company::Item(wanted) = company {
+            wanted
+        } else {
+            Vec::new()
         };
+        ram.missed_line = missed;
+        ram.grant(tlb, page, Access::Write);
         loop {
             self.links.handle_round_trip();
+            self.passes.planner.handle_batch(wanted.len());
             (self.waits, self.lines) = (self.waits + 1, self.lines + wanted.len() as u64);
             wanted
                 .iter()
@@ -117,7 +115,6 @@ impl Seeker {
             if wanted.is_empty() {
                 break;
             }
-            self.runahead.handle_linked(&wanted);
         }
     }
 }

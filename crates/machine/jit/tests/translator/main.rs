@@ -10,6 +10,7 @@ mod lockstep;
 #[allow(dead_code, reason = "the interpreter's tests use the rest")]
 #[path = "../../../cpu/tests/hart/machine.rs"]
 mod machine;
+mod planner;
 mod program;
 #[path = "../../../cpu/tests/hart/race.rs"]
 mod race;

@@ -36,7 +36,7 @@ pub struct Ram {
     pub luck: u64,
     pub lines: Option<LineCache>,
     /// What the last miss was for, unless it needed a whole page.
-    missed_line: Option<(LineNumber, Words)>,
+    pub missed_line: Option<(LineNumber, Words)>,
     /// Whether a miss is given only the words that it has touched.
     pub splits_lines: bool,
     pub line_misses: u64,
@@ -215,6 +215,11 @@ impl Ram {
                 &bytes,
             );
         }
+    }
+
+    pub fn drop_unforeseen_lines(&mut self) {
+        let lines = Vec::from_iter(self.cache().lines().filter(|&line| !self.cache().take_foreseen(line)));
+        lines.into_iter().for_each(|line| self.take_line(line, None));
     }
 
     fn cached_lines(&mut self, page: PageNumber) -> Vec<LineNumber> {

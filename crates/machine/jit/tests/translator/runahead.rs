@@ -186,7 +186,7 @@ impl Guest {
     }
 }
 
-fn scramble(number: u64) -> u64 {
+pub fn scramble(number: u64) -> u64 {
     (0..2).fold(number, |value, _| (value ^ value >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15)) >> 32
 }
 

@@ -18,7 +18,7 @@ mod peeked;
 use std::time::Duration;
 
 use spanvm_chunks::Coordinator;
-use spanvm_cpu::{Hart, Links, Runahead, RunaheadOptions, Tariff};
+use spanvm_cpu::{Hart, Links, Planner, Runahead, RunaheadOptions};
 use spanvm_memory::{Frame, PageBytes};
 use spanvm_policy::{Conflicts, LineStreams};
 use spanvm_units::{Access, LineNumber, PageNumber};
@@ -36,6 +36,7 @@ pub(crate) struct Chunker {
     pub lines: Peeked,
     pub undo: NearUndo,
     pub runahead: Runahead,
+    pub planner: Planner,
     pub links: Links,
     pub streams: LineStreams,
     pub conflicts: Conflicts,
@@ -72,10 +73,9 @@ pub(crate) struct Chunk {
 
 pub(crate) enum Stage {
     Running,
-    /// A pass of runahead runs from a miss, or a round does.
+    /// A pass of runahead runs from a miss.
     Ahead {
-        missed: Option<(LineNumber, Access)>,
-        is_deep: bool,
+        missed: (LineNumber, Access),
     },
     /// What that has found is on its way.
     Fetching {
@@ -131,10 +131,7 @@ impl Chunker {
     /// One that can keep so many lines.
     pub fn new(lines: usize) -> Self {
         let (undo, conflicts, open, swept_at) = Default::default();
-        let (lines, runahead) = (
-            Peeked::new(lines),
-            Runahead::new(RunaheadOptions { tariff: Tariff::PEEKED, ..Default::default() }),
-        );
+        let (lines, runahead) = (Peeked::new(lines), Runahead::new(RunaheadOptions::default()));
         Self {
             lines,
             undo,
@@ -144,6 +141,7 @@ impl Chunker {
             coordinator: Coordinator::default(),
             holds_until: Duration::ZERO,
             end_of_trail: None,
+            planner: Planner::default(),
             links: Links::default(),
             streams: LineStreams::default(),
             swept_at,

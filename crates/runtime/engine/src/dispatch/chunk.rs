@@ -142,8 +142,8 @@ impl Chunks<'_> {
             Verdict::Stale(stale) => {
                 node.count(Count::StaleChunks, 1);
                 let (instructions, now) = (self.chunk().instructions(), node.host_time());
-                let Chunker { lines, conflicts, runahead, .. } = self.chunker();
-                runahead.handle_repeat(instructions);
+                let Chunker { lines, conflicts, planner, .. } = self.chunker();
+                planner.handle_stale_chunk(instructions);
                 for (line, bytes) in stale.iter().flat_map(Lines::iter) {
                     conflicts.on_stale(line, lines.changed_words(line, bytes), lines.used_words(line), now);
                 }

@@ -8,7 +8,7 @@ mod ahead;
 use std::time::Duration;
 
 use spanvm_coherence::TlbId;
-use spanvm_cpu::{Bus, Exit, Followed, Links, Lookup, Runahead, Tlb};
+use spanvm_cpu::{Bus, Exit, Followed, Links, Lookup, Planner, Runahead, Tlb};
 use spanvm_memory::{Frame, LineCache};
 use spanvm_policy::{Conflicts, History, LineStreams};
 use spanvm_profile::Count;
@@ -45,6 +45,7 @@ pub(super) enum Need {
 struct Run<'a> {
     chunk: &'a mut Chunk,
     runahead: &'a mut Runahead,
+    planner: &'a mut Planner,
     links: &'a mut Links,
     conflicts: &'a mut Conflicts,
     end_of_trail: &'a mut Option<LineNumber>,
@@ -72,7 +73,7 @@ struct ChunkBus<'a> {
 /// Runs for at most a slice, and counts the instructions.
 pub(super) fn run(&mut Chunks { guest, slot, ref mut state }: &mut Chunks, instructions: &mut u64) -> Need {
     let VcpuState { vcpu, context, history, chunker, .. } = state;
-    let Chunker { lines, undo, streams, runahead, links, conflicts, end_of_trail, open, .. } =
+    let Chunker { lines, undo, streams, runahead, planner, links, conflicts, end_of_trail, open, .. } =
         chunker.as_deref_mut().expect("it has chunks");
     let chunk = open.as_mut().expect("a chunk is open");
     let (before, ahead_before) = (chunk.instructions(), runahead.instructions());
@@ -93,10 +94,11 @@ pub(super) fn run(&mut Chunks { guest, slot, ref mut state }: &mut Chunks, instr
             bought,
             followed_loads,
         };
-        let mut run = Run { chunk, runahead, links, conflicts, end_of_trail, executor, tlb, bus };
+        let mut run = Run { chunk, runahead, planner, links, conflicts, end_of_trail, executor, tlb, bus };
         let mut need = run.go_on();
         if let Need::Lines(lines) | Need::Trail(lines) = &mut need {
             run.links.handle_round_trip();
+            run.planner.handle_batch(lines.len());
             // Runahead must guess what counts as rented, even if the chunk has the whole page.
             for page in guest.node.cpus.tlbs().take_guarded(slot, lines) {
                 guest.node.policy.grains.buy(page);
@@ -117,11 +119,13 @@ impl Run<'_> {
         loop {
             let need = match self.chunk.stage {
                 Stage::Running => self.execute(slice_end),
-                Stage::Ahead { missed, is_deep } if !self.chunk.is_hurried => {
-                    Some(self.run_ahead(missed, is_deep))
+                Stage::Ahead { missed } if !self.chunk.is_hurried => Some(self.run_ahead(missed)),
+                Stage::Ahead { .. } => {
+                    self.stop_looking(false);
+                    None
                 }
-                Stage::Ahead { is_deep, .. } | Stage::Fetching { is_deep } => {
-                    let need = if self.chunk.is_hurried { None } else { self.look_further(is_deep) };
+                Stage::Fetching { is_deep } => {
+                    let need = if self.chunk.is_hurried { None } else { self.look_further() };
                     if need.is_none() {
                         self.stop_looking(is_deep);
                     }
@@ -203,7 +207,7 @@ impl Run<'_> {
         if node.cpus.tlbs().is_guarded(self.bus.slot, line.page()) {
             let may_end = self.chunk.instructions() >= SIZABLE_INSTRUCTIONS && !self.bus.lines.holds_lock();
             return Some(if may_end { Need::Commit(Sequel::Chunk) } else { Need::Restart(line.page()) });
-        } else if !self.bus.lines.has_room_for(line) {
+        } else if !self.bus.lines.has_room() {
             return Some(Need::Commit(Sequel::Chunk));
         }
         node.count(Count::Misses, 1);

@@ -1,14 +1,13 @@
 //! Finding the lines that an open chunk will miss.
 //!
 //! ```text
-//! Running --a miss, with a plan--> Ahead --the pass or round ends--> Fetching --there are links: another batch--+
-//!  ^  |                              ^                                | ^ | ^------------------------------------+
-//!  |  |                              +----- there are resumptions ----+ | |
-//!  |  +--- a miss at a scan's border -----------------------------------+ |
-//!  +---------------------- nothing is left to find, or others wait -------+
+//! Running --a miss, with a plan--> Ahead ------the pass ends------> Fetching --there are links: another batch--+
+//!  ^  |                                                               ^ | ^------------------------------------+
+//!  |  +--- a miss at a scan's border ---------------------------------+ |
+//!  +-------------------- nothing is left to find, or others wait -------+
 //! ```
 
-use spanvm_cpu::{Company, Want};
+use spanvm_cpu::{Company, Findings, Want};
 use spanvm_policy::Heuristic;
 use spanvm_units::{Access, LineNumber, PageNumber, Rights};
 
@@ -42,29 +41,28 @@ impl Run<'_> {
             }
         };
         let cost = cost.filter(|_| !self.chunk.is_ending && self.chunk.claims.is_empty());
-        if let Some(plan) = cost.and_then(|cost| self.runahead.handle_miss(&self.chunk.hart, &self.bus, cost))
+        if let Some(limits) =
+            cost.and_then(|_| self.planner.handle_miss(&self.chunk.hart, self.bus.lines.cache()))
         {
-            self.runahead.start(&self.chunk.hart);
-            self.runahead.end_at(self.links.border());
-            return self.run_ahead(Some(missed), plan.is_deep());
+            self.runahead.start_within(&self.chunk.hart, limits, self.links.border(), *self.end_of_trail);
+            return self.run_ahead(missed);
         }
         // The last gets a way for sure.
         lines.push(missed);
         Need::Lines(lines)
     }
 
-    /// Gives a slice to a pass from a miss, or else to a round.
-    pub(super) fn run_ahead(&mut self, missed: Option<(LineNumber, Access)>, is_deep: bool) -> Need {
+    /// Gives a slice to a pass from a miss.
+    pub(super) fn run_ahead(&mut self, missed: (LineNumber, Access)) -> Need {
         if !self.guessing(|run| run.executor.run_ahead(run.runahead, run.tlb, &mut run.bus)) {
-            self.chunk.stage = Stage::Ahead { missed, is_deep };
+            self.chunk.stage = Stage::Ahead { missed };
             return Need::Core;
         }
-        self.chunk.stage = Stage::Fetching { is_deep };
-        let (wanted, guesses) = (self.runahead.take_wanted(), self.runahead.take_guesses());
-        let is_trail = is_deep && missed.is_some();
-        if missed.is_some() {
-            self.bus.buy_input(&wanted, guesses.last().filter(|_| is_deep).map(|last| last.line));
-        }
+        let findings = self.runahead.take_findings();
+        let is_trail = self.planner.handle_pass(&findings, self.bus.lines.cache());
+        let Findings { wanted, guesses, .. } = findings;
+        self.chunk.stage = Stage::Fetching { is_deep: is_trail };
+        self.bus.buy_input(&wanted, guesses.last().filter(|_| is_trail).map(|last| last.line));
         let mut lines = self.far_lines(&wanted);
         if is_trail {
             *self.end_of_trail = lines.iter().nth_back(LINES_AFTER_END).map(|&(line, _)| line);
@@ -72,30 +70,26 @@ impl Run<'_> {
         let rest =
             self.guessing(|run| run.links.handle_guesses(&run.chunk.hart, run.tlb, &mut run.bus, &guesses));
         lines.extend(self.far_lines(&rest));
-        lines.extend(missed.filter(|missed| lines.first().is_none_or(|first| first.0 != missed.0)));
-        match lines.is_empty() {
-            true => Need::Core,
-            false if is_trail => Need::Trail(lines),
-            false => Need::Lines(lines),
-        }
+        lines.extend(Some(missed).filter(|missed| lines.first().is_none_or(|first| first.0 != missed.0)));
+        if is_trail { Need::Trail(lines) } else { Need::Lines(lines) }
     }
 
     /// The last batch has come. Returns what the next needs, if there is one.
-    pub(super) fn look_further(&mut self, is_deep: bool) -> Option<Need> {
+    pub(super) fn look_further(&mut self) -> Option<Need> {
         if self.links.awaits_items() {
             let wanted = self.guessing(|run| run.links.follow(&run.chunk.hart, run.tlb, &mut run.bus));
             let lines = self.far_lines(&wanted);
             if lines.len() >= LEAST_LINKED_LINES {
-                self.runahead.handle_linked(&wanted);
                 return Some(Need::Lines(lines));
             }
             self.links.abandon();
         }
-        self.runahead.resume().then(|| self.run_ahead(None, is_deep))
+        None
     }
 
     /// The real hart goes on. After a deep look it commits first, and again near the end of the trail.
     pub(super) fn stop_looking(&mut self, is_deep: bool) {
+        self.runahead.stop();
         self.chunk.is_ending |= is_deep && self.chunk.instructions() >= SIZABLE_INSTRUCTIONS;
         let cache = self.bus.lines.cache();
         let last = self.end_of_trail.filter(|_| is_deep).and_then(|line| cache.way_of(line));
@@ -104,7 +98,6 @@ impl Run<'_> {
     }
 
     fn fetch_window(&mut self, wanted: &[Want], missed: (LineNumber, Access)) -> Need {
-        self.runahead.stop();
         (*self.end_of_trail, self.chunk.stage) = (None, Stage::Fetching { is_deep: true });
         let mut lines = self.far_lines(wanted);
         lines.push(missed);
