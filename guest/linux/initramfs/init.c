@@ -6,20 +6,18 @@
 #include <err.h>
 #include <fcntl.h>
 #include <glob.h>
-#include <linux/mempolicy.h>
 #include <stdio.h>
 #include <string.h>
 #include <sys/mount.h>
 #include <sys/sendfile.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 #include <sys/sysinfo.h>
 #include <termios.h>
 #include <unistd.h>
 
 #define ROOT "/root"
 
-static char *device = "/dev/vda", *mount_options, *init = "/sbin/init", *memory = "local";
+static char *device = "/dev/vda", *mount_options, *init = "/sbin/init";
 
 // Linux panics when process 1 exits, and the client then shows the console's last lines.
 static long check(long outcome, const char *action) {
@@ -42,7 +40,6 @@ static void read_command_line(void) {
         take_option(word, "root=", &device);
         take_option(word, "rootflags=", &mount_options);
         take_option(word, "init=", &init);
-        take_option(word, "spanvm.memory=", &memory);
     }
     fclose(line);
 }
@@ -76,19 +73,9 @@ static void name_runner(const char *name) {
     check(symlink("/usr/sbin/runner", name), "write to the root disk");
 }
 
-// As `numactl --interleave=all`, for every process.
-static void interleave_memory(void) {
-    unsigned long nodes[4] = {0};
-    if (syscall(SYS_get_mempolicy, NULL, nodes, 8 * sizeof nodes, NULL, MPOL_F_MEMS_ALLOWED) != 0 ||
-        syscall(SYS_set_mempolicy, MPOL_INTERLEAVE, nodes, 8 * sizeof nodes + 1) != 0)
-        warn("cannot interleave memory");
-}
-
 int main(int count, char **arguments) {
     (void)count;
     read_command_line();
-    if (strcmp(memory, "interleaved") == 0)
-        interleave_memory();
     check_vcpus();
     check(mount("devtmpfs", "/dev", "devtmpfs", 0, NULL), "mount /dev");
     check(mount(device, ROOT, "ext4", 0, mount_options), "mount the root disk");
