@@ -79,12 +79,14 @@ impl Offer {
 }
 
 impl Placer {
-    /// Starts afresh in a new view, with only the lesson of the last.
+    /// Starts afresh in a new view, with only the lesson of the last, and the table that it used.
     pub(crate) fn enter_view(&mut self, now: GuestTime, offer: Option<Offer>, switches: Switches) {
-        let Tallies { running, staging, steering, stalls, fill, .. } = self.tallies.get_mut();
+        let Tallies { running, staging, last, steering, far, stalls, fill, .. } = self.tallies.get_mut();
         let lesson = steering.lesson().or(staging.tally.lesson).or(running.lesson);
+        let rented_pages =
+            if far.course() == Some(Course::Spread) { last.rented_pages } else { running.rented_pages };
         let tallies = Tallies {
-            running: Tally { lesson, ..Tally::default() },
+            running: Tally { lesson, is_busy_with_lines: rented_pages > 0, rented_pages, ..Tally::default() },
             stalls: stalls.for_next_view(),
             fill: std::mem::take(fill),
             ..Tallies::default()

@@ -1,6 +1,6 @@
-//! How many vCPUs one node may be asked to run.
+//! How many vCPUs one node may be asked to run, and what a new view remembers.
 
-use spanvm_policy::{Offer, Placer, Report, Tally, WINDOW_TICKS};
+use spanvm_policy::{CachePages, Offer, Placer, Policy, Report, Tally, WINDOW_TICKS};
 use spanvm_units::{GuestTime, NodeId, Shape, View, ViewId};
 
 const NODE: NodeId = NodeId(1);
@@ -45,4 +45,19 @@ fn the_full_size_guest_is_gathered_but_thousands_of_vcpus_are_not() {
 fn only_few_vcpus_for_each_core_are_gathered_in_a_repair() {
     assert!(gathers_after_a_stall(144, true));
     assert!(!gathers_after_a_stall(384, true));
+}
+
+#[test]
+fn a_new_view_hears_of_the_table_that_the_last_one_used() {
+    let (mut policy, offer) = (Policy::default(), Offer::of(NODE, CORES, 20));
+    let tally = Tally { is_busy_with_lines: true, rented_pages: 9000, offer, ..Tally::default() };
+    policy.placer.on_report(Report { tally, ..Report::default() });
+    policy.placer.decide(false);
+    policy.on_view(GuestTime(0), offer, None);
+    let mut next_tally = || {
+        let tally =
+            policy.placer.on_cut(GuestTime(1), CachePages { written: 0, room: 0 }, false, false).tally;
+        (tally.is_busy_with_lines, tally.rented_pages)
+    };
+    assert_eq!([next_tally(), next_tally()], [(true, 9000), (false, 0)]);
 }
