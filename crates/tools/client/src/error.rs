@@ -11,6 +11,9 @@ use spanvm_units::{MAX_RAM_BYTES, MAX_VCPUS, NodeId};
 
 use crate::{NodeName, Size};
 
+/// What the user is told who has forced an end that is not certain.
+pub(crate) const TOO_FEW: &str = "too few members have heard of the end: if the guest still runs, this command stops it once they can be reached";
+
 /// Why a command failed.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
@@ -312,6 +315,11 @@ impl Error {
     /// Whether the guest's memory is gone from its nodes.
     pub(crate) fn means_nodes_are_lost(&self) -> bool {
         matches!(self, Self::AllNodesLost | Self::Lost(_))
+    }
+
+    /// Whether the guest has died with one of its nodes, or with several.
+    pub(crate) fn means_a_death(&self) -> bool {
+        self.means_nodes_are_lost() || matches!(self, Self::Unprotected(_))
     }
 
     /// Whether the guest has nothing left to lose: it is dead, it has halted, or its job can never run.

@@ -2,122 +2,66 @@
 //!
 //! The guest does not need its client. All that a client knows is in the state folder before it is acted on,
 //! so a client may be killed at any moment and another can take its place. Where the folder and the nodes
-//! disagree, the nodes are right. A client ends a guest only when it is told to, or when the guest is over.
+//! disagree, the nodes are right.
 //!
-//! [`run`] checks a `machine`, starts `local` nodes or takes a cluster's, and has `launch` load them. Then it
-//! does what [`attach`] does: a `follower` keeps a `session` open to the node with the devices, with a `canvass`
-//! to find that node, and moves bytes to and from the `streams`, until the `ending`.
-//!
-//! [`suspend`] has the nodes write a `snapshot`, and [`resume`] makes a guest of that in the place of `launch`.
-//!
-//! Other commands find a `target`, and some then `visit` the guest's runner, whether or not there is a client.
+//! A run's life is the state machine in `lifecycle`, over its `record`. The `commands` give it to the `driver`, which takes its
+//! steps with the modules between. Each module uses only those that are declared above it.
 
-mod attend;
-mod backup;
-mod canvass;
-mod console;
-mod copied;
-mod copy;
-mod data_disk;
-mod detach;
-mod dismissal;
-mod doorbell;
-mod ending;
-mod error;
-mod evidence;
-mod fanout;
-mod folders;
-mod follower;
-mod generation;
-mod host_files;
-mod kernel_log;
-mod keys;
-mod launch;
-mod list;
-mod local;
-mod logs;
-mod loss;
-mod machine;
-mod maintenance;
-mod narrator;
 mod node_name;
-mod notice;
-pub mod outlet;
-mod pipe_end;
-mod plan;
-mod protected;
-mod protection;
-mod reach;
-mod read_ahead;
-mod recover;
-mod recruit;
-mod redo;
-mod remains;
-mod replicas;
-mod report;
-mod rescue;
-mod resume;
-mod root_disk;
-mod route;
-mod run;
-mod session;
-mod shares;
-mod shutdown;
-mod signals;
 mod size;
-mod snapshot;
-mod state;
-mod stdin;
-mod stdin_version;
-mod steps;
-mod stop;
-mod stopping;
-mod storage;
-mod stored;
-mod streams;
-mod survivor;
-mod suspend;
-mod target;
-mod tenure;
-pub mod terminal;
-mod trusted;
-mod visit;
-mod waiting;
-mod watch;
-mod window;
-mod witness;
 
-pub use attend::attach;
-pub use copy::{copy, copy_from};
-pub use detach::attend_in_background;
-pub use ending::OWN_ERROR;
+mod error;
+
+mod record;
+
+mod lifecycle;
+
+mod host;
+
+mod folder;
+pub mod outlet;
+mod sizing;
+
+mod cluster;
+
+mod recovery;
+mod streams;
+mod watch;
+
+mod driver;
+
+mod commands;
+
+pub use cluster::report::{Subject, status};
+pub use commands::attach::{attach, attend_in_background};
+pub use commands::copy::{copy, copy_from};
+pub use commands::exec::{ExecOptions, exec};
+pub use commands::list::{Listing, list};
+pub use commands::logs::logs;
+pub use commands::maintenance::{add_node, drain, evict};
+pub use commands::recover::{recover_disk, remove};
+pub use commands::resume::resume;
+pub use commands::run::run;
+pub use commands::stop::stop;
+pub use commands::stored::Status;
+pub use commands::suspend::suspend;
+pub use driver::{NodeOptions, RunOptions};
 pub use error::Error;
-pub use evidence::Leniency;
-pub use folders::Folders;
-pub use host_files::pass_read_errors;
-pub use keys::keygen;
-use keys::load_keys;
-pub use list::{Listing, list};
-pub use logs::logs;
-pub use machine::MachineOptions;
-pub use maintenance::{add_node, drain, evict};
-pub use narrator::say;
+pub use folder::state::StateFolder;
+pub use host::keys::keygen;
+pub use host::messages::say;
+pub use host::terminal;
+pub use lifecycle::Leniency;
 pub use node_name::NodeName;
-pub use plan::{Forecast, PlanOptions, plan};
-pub use protection::{Parities, Protection};
-pub use recover::recover_disk;
-pub use remains::remove;
-pub use report::{Subject, status};
-pub use resume::resume;
-pub use run::{NodeOptions, RunOptions, run};
-pub use signals::exit;
+pub use outlet::exit;
+pub use record::status::OWN_ERROR;
+pub use recovery::folders::Folders;
 pub use size::{NotASize, Size};
+pub use sizing::machine::MachineOptions;
+pub use sizing::plan::{Forecast, PlanOptions, plan};
+pub use sizing::protection::{Parities, Protection};
+pub use sizing::storage::StorageOptions;
 pub use spanvm_disk::{RunId, Unchecked};
-pub use state::StateFolder;
-pub use stdin::OtherStdin;
-pub use stop::stop;
-pub use storage::StorageOptions;
-pub use stored::Status;
-pub use suspend::suspend;
-pub use visit::{ExecOptions, exec};
+pub use streams::host_files::pass_read_errors;
+pub use streams::stdin::OtherStdin;
 pub use watch::{metrics, profile, serve_metrics, top};

@@ -17,6 +17,7 @@ mod finding;
 mod formats;
 mod gigabytes;
 mod habits;
+mod half_ended;
 mod inputs;
 mod install;
 mod jobs;

@@ -12,14 +12,14 @@ use parking_lot::Mutex;
 use rustix::fs::{OFlags, fcntl_getfl};
 use rustix::io::{ReadWriteFlags, pwritev2, retry_on_intr};
 
-use super::identity::{self, identify, modified_ns, path_of, sync_data};
 use super::journal::{Journal, LastWrite, Mark};
 use super::replay::Replay;
 use super::rule::Stage;
 use super::takeover::{Takeover, refusal};
 use super::version1;
-use crate::copied;
-use crate::steps::Steps;
+use crate::folder::copied;
+use crate::folder::steps::Steps;
+use crate::host::identity::{self, identify, modified_ns, path_of, sync_data};
 
 /// The streams of one file share this, and hold it for each write. It says whether the file's end is in doubt.
 pub(super) type Turn = Arc<Mutex<bool>>;

@@ -14,9 +14,9 @@ use serde::{Deserialize, Serialize};
 use spanvm_job::if_present;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::identity::FileId;
 use super::rule::Stage;
-use super::{beside, sync_folder_of};
+use crate::host::files::{beside, sync_folder_of};
+use crate::host::identity::FileId;
 
 const ENDINGS: [&str; 2] = [".write0", ".write1"];
 const HEAD_BYTES: usize = 256;

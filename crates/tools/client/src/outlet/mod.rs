@@ -4,10 +4,10 @@
 //! kill or a loss of power it goes on only if the file's tail proves where the output stopped: see [`rule`] and [`takeover`].
 //! Any other target is a [`pipe`].
 
+mod exit;
 mod file;
-mod identity;
 mod journal;
-mod messages;
+mod kind;
 mod pipe;
 mod replay;
 pub mod rule;
@@ -17,35 +17,24 @@ pub(crate) mod unread;
 mod version1;
 
 use std::collections::HashMap;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
-use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-pub(crate) use identity::{FileId, identify};
-pub(crate) use messages::{leave_pipes, stop_writing, write_own};
 use parking_lot::Mutex;
 use rustix::fs::{FileType, Stat};
 
+pub(crate) use self::exit::leave_pipes;
+pub use self::exit::{exit, watch_pipe};
 use self::file::{OutputFile, Turn};
+pub use self::kind::Kind;
 use self::pipe::Pipe;
 use self::rule::Stage;
-pub use self::sentinel::watch_pipe;
 use self::takeover::{Earlier, Takeover};
-use crate::copied;
-use crate::steps::Steps;
-
-/// What is passed on, and to whom.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Kind {
-    /// A job's output, to the user's target.
-    Job,
-    /// The console, which drops what nobody takes, to the user's target.
-    Console,
-    /// A detached job's output, to a log in the state folder. What is in doubt there is cut off, and written again.
-    OwnLog,
-}
+use crate::folder::copied;
+use crate::folder::steps::Steps;
+use crate::host::files::inode_of;
 
 /// Where a stream ends up, and how much of it has.
 pub struct Outlet(Target);
@@ -124,14 +113,14 @@ impl Outlet {
         }
     }
 
-    /// Has a file stay open for spanvm's own messages, until [`stop_writing`] closes it.
+    /// Has a file stay open for spanvm's own messages, until the process [`exit`]s.
     pub(crate) fn keep_until_exit(&self) {
         match &self.0 {
             Target::File { file, is_stderr, lock } => {
-                messages::register(file.clone(), *is_stderr);
+                exit::register(file.clone(), *is_stderr);
                 std::mem::forget(lock.clone());
             }
-            Target::Pipe(pipe) => messages::register_pipe(pipe.clone()),
+            Target::Pipe(pipe) => exit::register_pipe(pipe.clone()),
         }
     }
 
@@ -176,24 +165,4 @@ pub(crate) fn is_merged() -> bool {
     let is_device = |it: Stat| FileType::from_raw_mode(it.st_mode) == FileType::CharacterDevice;
     !rustix::fs::fstat(io::stdout()).is_ok_and(is_device)
         && inode_of(io::stdout()).ok() == inode_of(io::stderr()).ok()
-}
-
-fn inode_of(file: impl AsFd) -> io::Result<(u64, u64)> {
-    Ok(rustix::fs::fstat(file).map(|it| (it.st_dev, it.st_ino))?)
-}
-
-pub(crate) fn beside(record: &Path, ending: &str) -> PathBuf {
-    let mut path = record.as_os_str().to_owned();
-    path.push(ending);
-    path.into()
-}
-
-pub(crate) fn sync_folder_of(record: &Path) -> io::Result<()> {
-    File::open(record.parent().expect("a file is in a folder"))?.sync_all()
-}
-
-/// A number that Linux draws each time that it starts.
-pub(crate) fn this_boot() -> u64 {
-    let id = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
-    id.chars().filter_map(|digit| digit.to_digit(16)).fold(0, |boot, digit| boot << 4 | u64::from(digit))
 }

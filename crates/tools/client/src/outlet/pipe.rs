@@ -21,11 +21,14 @@ use rustix::fs::{MemfdFlags, memfd_create, sendfile};
 use rustix::io::Errno;
 use spanvm_job::if_present;
 
+use super::kind::Kind;
 use super::sentinel::Sentinel;
-use super::{Kind, beside, inode_of, this_boot, unread};
-use crate::steps::Steps;
-use crate::watch::progress;
-use crate::{copied, say};
+use super::unread;
+use crate::folder::copied;
+use crate::folder::steps::Steps;
+use crate::host::files::{beside, inode_of, this_boot};
+use crate::host::progress;
+use crate::say;
 
 const NEVER_USED: u64 = 0;
 const ANY_BOOT: u64 = u64::MAX;

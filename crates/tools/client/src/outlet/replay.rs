@@ -7,8 +7,8 @@ use std::fs::File;
 
 use bytemuck::{Pod, Zeroable};
 
-use super::identity::read_from;
 use super::rule::{PAGE_BYTES, reads_alike};
+use crate::host::identity::read_from;
 
 /// A part of the stream that the file should have already.
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]

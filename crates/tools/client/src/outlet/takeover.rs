@@ -9,13 +9,14 @@ use std::path::Path;
 
 use rustix::fs::{Advice, OFlags, fadvise, fcntl_getfl};
 
-use super::identity::{self, FileId, NO_FILE, identify, modified_ns, path_of, read_from};
 use super::journal::{self, Journal, LastWrite, Mark};
-use super::messages::unrecorded_bytes;
+use super::kind::Kind;
 use super::replay::{Extent, Replay};
 use super::rule::{Stage, proven_bytes};
-use super::{Kind, version1};
-use crate::copied;
+use super::version1;
+use crate::folder::copied;
+use crate::host::identity::{self, FileId, NO_FILE, identify, modified_ns, path_of, read_from};
+use crate::host::messages::unrecorded_bytes;
 
 /// What the last client has left in the state folder.
 pub(super) struct Earlier {

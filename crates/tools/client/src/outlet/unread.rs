@@ -15,7 +15,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{ioctl_fionread, retry_on_intr};
 use spanvm_job::if_present;
 
-use super::{beside, sync_folder_of};
+use crate::host::files::{beside, sync_folder_of};
 use crate::say;
 
 const INTERVAL: Duration = Duration::from_millis(10);

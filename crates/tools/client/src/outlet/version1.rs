@@ -11,11 +11,11 @@ use std::{fs, io};
 use bytemuck::{Pod, Zeroable};
 use spanvm_job::if_present;
 
-use super::identity::FileId;
 use super::journal::{LastWrite, Mark};
 use super::replay::Extent;
 use super::rule::Stage;
-use super::{beside, sync_folder_of};
+use crate::host::files::{beside, sync_folder_of};
+use crate::host::identity::FileId;
 
 const ENDING: &str = ".ledger";
 

@@ -1,10 +1,8 @@
 //! Watching a guest. None of this is needed by the guest or its job, so none of it may hold them up.
 
-pub(crate) mod events;
 mod metrics;
 mod monitor;
 mod profile;
-pub(crate) mod progress;
 mod rooms;
 pub(crate) mod summary;
 mod top;

@@ -17,8 +17,8 @@ use spanvm_transport::Keys;
 use spanvm_watch::{NodeProfile, Report};
 
 use super::profile::{PATIENCE, PIECE, take_piece};
-use crate::report::{Survey, lost, stopped, unknown};
-use crate::{Error, Subject, status};
+use crate::cluster::report::{Survey, lost, status, stopped, unknown};
+use crate::{Error, Subject};
 
 const OLD: Duration = Duration::from_secs(3);
 

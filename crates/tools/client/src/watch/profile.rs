@@ -16,9 +16,9 @@ use spanvm_symbols::{Sources, Symbols};
 use spanvm_transport::Keys;
 use spanvm_watch::{Findings, NodeProfile};
 
-use crate::fanout::fan_out;
-use crate::report::Survey;
-use crate::target::Target;
+use crate::cluster::report::Survey;
+use crate::cluster::target::Target;
+use crate::host::fanout::fan_out;
 use crate::{Error, Subject, say};
 
 pub(super) const PIECE: Duration = Duration::from_secs(1);

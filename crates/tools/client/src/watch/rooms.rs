@@ -10,9 +10,10 @@ use parking_lot::Mutex;
 use spanvm_control::GuestState;
 use spanvm_watch::{ROOM_SCRIPT, Report, Room};
 
-use crate::target::Target;
-use crate::visit::Visit;
-use crate::{Error, Subject, narrator};
+use crate::cluster::target::Target;
+use crate::cluster::visit::Visit;
+use crate::host::messages;
+use crate::{Error, Subject};
 
 const INTERVAL: Duration = Duration::from_secs(30);
 const OLD: Duration = Duration::from_secs(60);
@@ -31,7 +32,7 @@ impl Rooms {
         let answer = Arc::new(Mutex::new(None));
         let wanted = Arc::downgrade(&answer);
         thread::spawn(move || {
-            narrator::silence_this_thread();
+            messages::silence_this_thread();
             while let Some(answer) = wanted.upgrade() {
                 let rooms = ask(&subject).unwrap_or_default();
                 *answer.lock() = Some(Answer { at: Instant::now(), rooms });

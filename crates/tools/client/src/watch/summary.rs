@@ -12,10 +12,11 @@ use spanvm_control::Connection;
 use spanvm_job::{close_written, open_resolved};
 use spanvm_watch::Summary;
 
-use crate::fanout::fan_out;
-use crate::state::Run;
-use crate::streams::job_began;
-use crate::{Error, StateFolder, load_keys, say};
+use crate::host::fanout::fan_out;
+use crate::host::keys::load_keys;
+use crate::record::run::Run;
+use crate::streams::carrier::job_began;
+use crate::{Error, StateFolder, say};
 
 const PATIENCE: Duration = Duration::from_secs(3);
 

@@ -1,0 +1,109 @@
+//! Finding a guest in its nodes' [redo logs](spanvm_disk::redo), as a [`Snapshot`] of the newest commit that they agree on.
+//!
+//! Logs always look as if they could be resumed. So whoever passes anything of the guest on first [notes](crate::folder::shown) the durable mark behind
+//! it, and older logs are refused. A log that is still being written may tell that there is a snapshot, but never which.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use spanvm_capacity::Bytes;
+use spanvm_control::{CallError, Connection, Replay, Reply, Request};
+use spanvm_disk::redo::{LOG_BYTES_PER_BYTE, Point, Recovery, Tuning, Unrecoverable};
+use spanvm_disk::{FlushNumber, Holdings, RedoReport, RunId};
+use spanvm_transport::Keys;
+use spanvm_units::{PAGE_BYTES, View};
+
+use super::saved::{Place, Snapshot};
+use crate::host::fanout::fan_out;
+use crate::{Error, say};
+
+/// A node shows progress every second while it reads.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// A look at a run's logs.
+pub(crate) struct Search<'a> {
+    pub run: RunId,
+    pub keys: &'a Keys,
+    /// The last mark, and the last change to the disks, that a client has seen.
+    pub shown: Point,
+    pub confirmed: FlushNumber,
+    /// Whether the guest is to go on from what is found, so that a node which still has a part in it does not count.
+    pub is_final: bool,
+    pub has_silence: bool,
+}
+
+impl Search<'_> {
+    /// Judges the logs and the copies of the disks in some places. This changes nothing.
+    pub fn among(&self, places: Vec<Place>) -> Result<Snapshot, Error> {
+        let (mut faults, mut surveys, mut folders) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut all, mut owners) = (Holdings::default(), Vec::new());
+        for (report, place) in fan_out(places, |place| (self.look_at(&place), place)) {
+            let Ok(RedoReport { survey, holdings }) = report.map_err(|why| faults.push(why)) else {
+                continue;
+            };
+            owners.extend(holdings.copies.iter().map(|_| folders.len()));
+            all.add(holdings);
+            surveys.push(survey);
+            folders.push(place);
+        }
+        let refuse = |why: String| Error::Logs([why].into_iter().chain(faults.clone()).collect());
+        let mut recovery = match Recovery::choose(&surveys, self.shown) {
+            Err(Unrecoverable::NoCommit) if faults.is_empty() && !self.has_silence => Err(Error::NoSnapshot),
+            recovery => recovery.map_err(|why| refuse(why.to_string())),
+        }?;
+
+        all.furthest.confirmed = all.furthest.confirmed.max(self.confirmed);
+        let current = all.current_copies();
+        let copy_in =
+            |folder| Some(all.copies[*current.iter().find(|&&at| owners[at] == folder)?].seal.clone());
+        let keepers = recovery.origins.iter().filter(|(folder, _)| copy_in(*folder).is_some());
+        let keepers = BTreeSet::from_iter(keepers.map(|(_, origin)| origin.node));
+        if keepers.is_empty() {
+            return Err(refuse("no folder has a copy of the disks with every confirmed write".into()));
+        }
+        recovery.correct_replicas(&keepers);
+        recovery.held.id = recovery.held.id.max(all.newest_view().next());
+
+        let held = Arc::new(recovery.held);
+        let (mut shares, mut replays) = (Vec::new(), Vec::new());
+        for (folder, origin) in recovery.origins {
+            shares.push((origin.node, folders[folder].clone()));
+            replays.push(Replay { run: self.run, held: held.clone(), origin, copy: copy_in(folder) });
+        }
+        let snapshot = Snapshot { last_view: held.id, held, shares, replays, has_silence: self.has_silence };
+        match recovery.lost.filter(|&lost| !snapshot.can_spare(lost)) {
+            Some(lost) => Err(refuse(Unrecoverable::Missing(vec![lost]).to_string())),
+            None => Ok(snapshot),
+        }
+    }
+
+    fn look_at(&self, place: &Place) -> Result<RedoReport, String> {
+        let address = match *place {
+            Place::Folder(ref folder) => {
+                return RedoReport::of(&folder.0, self.run, || ()).map_err(|error| error.to_string());
+            }
+            Place::Node(address) => address,
+        };
+        let request = Request::Log { run: self.run, is_final: self.is_final };
+        let ask = || match Connection::open(address, self.keys, PATIENCE)?.call(&request)? {
+            Reply::Log(report) => Ok(*report),
+            _ => Err(CallError::Unexpected),
+        };
+        ask().map_err(|reason| Error::node(address)(reason).to_string())
+    }
+}
+
+/// The most that a node's log takes of its folder, for so many bytes of slabs and parity.
+pub(crate) fn log_bytes(held_bytes: u64) -> u64 {
+    LOG_BYTES_PER_BYTE * held_bytes + 2 * Tuning::default().least_lap_bytes as u64
+}
+
+/// Tells the user, as a durable guest starts.
+pub(crate) fn announce(view: &View) {
+    let pages = view.rooms().map(|(_, room)| room.home_pages + room.parity_pages).max().unwrap_or(0);
+    let most = Bytes(log_bytes(pages * PAGE_BYTES as u64));
+    say(format_args!(
+        "each node keeps a redo log of up to {most}, from which the guest resumes after a power cut"
+    ));
+}

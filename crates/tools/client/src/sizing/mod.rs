@@ -1,0 +1,7 @@
+//! What a guest needs, and whether it fits.
+
+pub(crate) mod machine;
+pub(crate) mod plan;
+pub(crate) mod protection;
+pub(crate) mod root_disk;
+pub(crate) mod storage;
