@@ -17,7 +17,7 @@ Only the last was built. The others were weighed by argument.
 What that costs: a machine cannot be cloned, so a search lives each history again from its start. An event is checked against its step when it comes, and not by its type.
 
 **The record stays `run.json`,** with the same fields, since the Slurm script and earlier builds read it. So folders of format 3 need no conversion, and `record/formats.rs` adds three fields to older ones.
-Twelve other defaults served no released format, and went. Only `Flow::save` changes the record. A step that starts a guest or frees its disks asserts that the saved record allows it.
+Thirteen other defaults served no released format, and went. Only `Flow::save` changes the record. A step that starts a guest or frees its disks asserts that the saved record allows it.
 
 ## The model
 
@@ -45,7 +45,7 @@ One command runs at a time. A kill between `Ended` and the freeing leaves replic
 ## Size
 
 **A wrong guess:** the client was to end up smaller. Without tests it had 13,945 lines, and has 15,049. The decisions take 1,150 lines, about what they took among the calls. The steps' names and descriptions
-add 280, the driver's arms as many, and the folders' longer imports most of the rest. Its bulk is not in the life cycle: the streams and the outlets, with their own records, have over a quarter of it.
+add 280, the driver's arms as many, and the folders' longer imports most of the rest. Its bulk is not in the life cycle: the streams and the outlets, with their own records, have a quarter of it.
 
 No two modules use each other now, and `tests/layers.rs` keeps it so. Most cycles ran through `say`, which wrote to the outlet of stderr; that outlet now gives it a hook.
 
