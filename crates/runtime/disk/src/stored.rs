@@ -22,6 +22,7 @@ impl Stored {
     /// Looks in a folder, and changes nothing.
     pub fn all_in(folder: &Path) -> Result<Vec<Self>, Error> {
         let catalogs = layout::sealed_copies(folder)?.into_iter().map(|(_, seal)| seal.catalog);
+        let catalogs = catalogs.filter(|catalog| !catalog.disks.is_empty());
         let mut origins = BTreeMap::from_iter(catalogs.map(|catalog| (catalog.run, catalog.origin)));
         let look = |run| {
             let ShareReport { manifest, fault, is_spent, spent_through, has_log, .. } =
