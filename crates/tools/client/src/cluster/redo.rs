@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use spanvm_capacity::Bytes;
 use spanvm_control::{CallError, Connection, Replay, Reply, Request};
-use spanvm_disk::redo::{LOG_BYTES_PER_BYTE, Point, Recovery, Tuning, Unrecoverable};
+use spanvm_disk::redo::{Point, Recovery, Unrecoverable};
 use spanvm_disk::{FlushNumber, Holdings, RedoReport, RunId};
 use spanvm_transport::Keys;
 use spanvm_units::{PAGE_BYTES, View};
 
 use super::saved::{Place, Snapshot};
 use crate::host::fanout::fan_out;
+use crate::sizing::storage::log_bytes;
 use crate::{Error, say};
 
 /// A node shows progress every second while it reads.
@@ -92,11 +93,6 @@ impl Search<'_> {
         };
         ask().map_err(|reason| Error::node(address)(reason).to_string())
     }
-}
-
-/// The most that a node's log takes of its folder, for so many bytes of slabs and parity.
-pub(crate) fn log_bytes(held_bytes: u64) -> u64 {
-    LOG_BYTES_PER_BYTE * held_bytes + 2 * Tuning::default().least_lap_bytes as u64
 }
 
 /// Tells the user, as a durable guest starts.

@@ -11,13 +11,10 @@
 use std::fs::{self, File};
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
-use spanvm_control::folder::NodeFolder;
-use spanvm_control::{CallError, Connection, GuestStatus, Replay, Reply, Request};
+use spanvm_control::{CallError, Connection, GuestStatus, Reply, Request};
 use spanvm_disk::{RunId, ShareReport};
-use spanvm_membership::{View, view_after_suspension};
 use spanvm_transport::{Keys, RESUMABLE_VERSIONS, VERSION};
 use spanvm_units::{NodeId, ViewId};
 

@@ -16,6 +16,7 @@ use spanvm_membership::{Member, Shape, View, awaited_repair_pages, layout_of, pl
 use spanvm_units::{NodeId, PAGE_BYTES, PageNumber, REPLICAS};
 
 use crate::cluster::recruit::Recruit;
+use crate::cluster::redo;
 use crate::host::fanout::try_fan_out;
 use crate::host::keys::load_keys;
 use crate::host::progress::{self, Step};
@@ -75,7 +76,7 @@ impl Launch {
             ));
         }
         if self.protection.is_durable {
-            crate::redo::announce(&plan.view);
+            redo::announce(&plan.view);
             recruits[0].settings.is_durable = true;
         }
         Ok(Loaded(recruits))

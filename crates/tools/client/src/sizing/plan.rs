@@ -14,7 +14,7 @@ use spanvm_units::{LOG_PAGES_PER_PARITY_PAGE, NodeId, PAGE_BYTES};
 
 use super::machine::{check_linux_can_use, check_size};
 use super::protection::{Headroom, Protection};
-use super::storage::{Storage, StorageOptions};
+use super::storage::{Storage, StorageOptions, log_bytes};
 use crate::{Error, Size};
 
 const MOST_MORE_NODES: usize = 8;
@@ -141,7 +141,7 @@ pub fn plan(
         .map(|node| node.guest_bytes + node.parity_bytes + node.parity_log_bytes / LOG_PAGES_PER_PARITY_PAGE)
         .chain(aftermath.map(|it| bytes(it.suspended_pages).saturating_sub(spill_bytes)))
         .max();
-    let storage = match held_bytes.filter(|_| options.protection.is_durable).map(crate::redo::log_bytes) {
+    let storage = match held_bytes.filter(|_| options.protection.is_durable).map(log_bytes) {
         Some(redo_log_bytes) => Storage::with_redo_log(files, spill_bytes, redo_log_bytes)?,
         None => Storage::of(files, spill_bytes, snapshot_bytes.unwrap_or(0))?,
     };
