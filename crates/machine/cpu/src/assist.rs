@@ -92,7 +92,7 @@ pub enum Ahead {
         /// Whether it is the runahead's own.
         is_copy: bool,
     },
-    /// In a page. The [`Windows`] may have changed, and so may the places of lines.
+    /// In a page. Lines may have moved into it.
     Page {
         /// The address.
         at: usize,
@@ -218,23 +218,24 @@ impl Assist<'_> {
     }
 
     /// Finds a byte that a runahead's next instruction needs, and that its window lacks. With `None`, the instruction must be
-    /// interpreted.
+    /// interpreted. It also returns the address of the [window](Windows::data), which any search may have moved.
     ///
     /// Of the hart, only `pc`, the count and the integer registers need be exact. It fails if the hart is to go no further.
     #[inline]
-    pub fn find_ahead(&mut self, address: u64, access: Access) -> Result<Option<Ahead>, Exit> {
+    pub fn find_ahead(&mut self, address: u64, access: Access) -> Result<(Option<Ahead>, usize), Exit> {
         let mut mmu = Mmu::new(self.hart, self.tlb, self.bus);
-        match mmu.find_ahead(address, access) {
+        let found = match mmu.find_ahead(address, access) {
             Ok(Found::Guess(line)) => match mmu.speculation().handle_guess(self.hart) {
-                None => Ok(Some(line.ahead(address))),
-                Some(exit) => Err(exit),
+                None => Some(line.ahead(address)),
+                Some(exit) => return Err(exit),
             },
-            Ok(Found::Line(line)) => Ok(Some(line.ahead(address))),
+            Ok(Found::Line(line)) => Some(line.ahead(address)),
             Ok(Found::Page(frame)) => {
-                Ok(Some(Ahead::Page { at: frame.as_ptr().expose_provenance() + offset_of(address) }))
+                Some(Ahead::Page { at: frame.as_ptr().expose_provenance() + offset_of(address) })
             }
-            Ok(Found::NotRam) | Err(_) => Ok(None),
-        }
+            Ok(Found::NotRam) | Err(_) => None,
+        };
+        Ok((found, mmu.tlb.windows(mmu.reach, mmu.regime.is_user).0.rows().address()))
     }
 
     /// Says by which virtual address the last LR read. The TLB has not changed since.

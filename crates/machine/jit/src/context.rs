@@ -288,15 +288,14 @@ impl Context<'_> {
     ) -> usize {
         self.hart.pc = self.page.wrapping_add(search.offset.into());
         self.hart.set_retired(self.horizon.wrapping_sub((budget + i64::from(search.prepaid)) as u64));
-        match self.assist().find_ahead(address, if WRITES { Access::Write } else { Access::Read }) {
+        let outcome = self.assist().find_ahead(address, if WRITES { Access::Write } else { Access::Read });
+        match outcome.inspect(|&(_, window)| self.data = window + DATA_BIAS).map(|(found, _)| found) {
             Ok(Some(Ahead::Line { at, is_copy })) => {
                 self.memo.keep_for_runahead(address, at, is_copy);
                 at
             }
             Ok(Some(Ahead::Page { at })) => {
-                // Lines may have moved to a copy of their page.
                 self.memo.forget();
-                self.data = self.assist().windows().data + DATA_BIAS;
                 at
             }
             Ok(None) => NOT_FOUND,
