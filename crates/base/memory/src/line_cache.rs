@@ -121,6 +121,8 @@ pub struct Geometry {
 impl Geometry {
     /// See [`Self::hash_shift`].
     pub const SCATTER: u64 = 0x9e37_79b9_7f4a_7c15;
+    /// A home's lines lie in the order in which they will be used. So a search has the host fetch the way that is so far beyond.
+    pub const PREFETCHED_WAYS: usize = 3;
     /// The size of a record.
     pub const RECORD_BYTES: usize = size_of::<Record>();
     /// Where a record has its [`Footprint`].
@@ -287,6 +289,8 @@ impl LineCache {
     #[inline]
     pub fn preview(&self, line: LineNumber, foresees: bool) -> Option<(LineFrame, Access, bool)> {
         let (way, tag) = self.search(line)?;
+        prefetch(self.tag(way).as_ptr().addr() + Geometry::PREFETCHED_WAYS * Geometry::RECORD_BYTES);
+        prefetch(self.frame(way).address() + Geometry::PREFETCHED_WAYS * LINE_BYTES);
         let most = self.rights(way, tag).most()?;
         self.tag(way).store(if foresees { tag | tag::FORESEEN } else { tag }, Relaxed);
         Some((self.frame(way), most, tag & tag::USED != 0))

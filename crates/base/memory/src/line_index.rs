@@ -93,6 +93,8 @@ impl LineIndex {
 
     /// Says that this core is about to search for many lines.
     pub fn expect_many(&self) {
+        let words = self.taken.iter().rposition(|word| word.load(Relaxed) != 0).map_or(0, |last| last + 1);
+        prefetch_all(&self.records[..self.records.len().min(words * u64::BITS as usize)]);
         prefetch_all(&self.heads);
     }
 

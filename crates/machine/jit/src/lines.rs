@@ -69,9 +69,11 @@ pub(crate) fn find_line(ops: &mut Ops, usage: Use) {
         ; mov [rbp + rdx * 8 + keys], rax
         ; mov QWORD [rbp + rdx * 8 + covered], 0
         ; mov [rbp + rdx * 8 + records], rcx
-        ; neg rax
-        ; lea rax, [rax + rcx * 2]
+        ; lea rax, [rcx + rcx]
         ; add rax, [rbp + at::LINE_CONTENT_BIAS]
+        ; prefetcht0 [rax + Geometry::PREFETCHED_WAYS as i32 * LINE]
+        ; prefetcht0 [rcx + (Geometry::PREFETCHED_WAYS * Geometry::RECORD_BYTES) as i32]
+        ; sub rax, [rbp + rdx * 8 + keys]
         ; mov [rbp + rdx * 8 + addends], rax
         ; check:
     );

@@ -320,7 +320,7 @@ fn run_limited(core: &mut impl Core, stride: &mut Stride, stop: u64, attention: 
         let Assist { hart, tlb, bus } = core.assist();
         if !is_warm && speculation(tlb).buffer.has_many_lines() {
             is_warm = true;
-            speculation(tlb).buffer.expect_many();
+            speculation(tlb).expect_many();
             bus.lines().inspect(|cache| cache.expect_many());
         }
         let (retired, piece) = (hart.retired(), stride.next_piece(hart.retired(), speculation(tlb)));

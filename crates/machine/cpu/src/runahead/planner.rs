@@ -54,6 +54,8 @@ const LEAST_BUDGET_LINES: usize = 1024;
 const MOST_BUDGET_LINES: usize = 6144;
 const WAYS_PER_BUDGET_LINE: usize = 3;
 const MOST_LINES_PER_GUESS: f32 = 6.0;
+/// A guessed line takes some 600 bytes of the host's cache before it is committed.
+const MOST_GUESSES: usize = 2560;
 
 /// What one vCPU's chunks have learned of their passes. It may be replaced by a new one at any time.
 pub struct Planner {
@@ -126,7 +128,7 @@ impl Planner {
         }
         let origin = (hart.pc, hart.get(Register::SP) % (1 << STACK_BITS));
         let budget = self.budget_lines.min(cache.ways() / WAYS_PER_BUDGET_LINE);
-        let most_lines = 1 + (budget as f32 / self.lines_per_guess) as usize;
+        let most_lines = MOST_GUESSES.min(1 + (budget as f32 / self.lines_per_guess) as usize);
         let limits = self.origins.entry(origin).or_default().advise(most_lines);
         self.advised = limits.map(|limits| (origin, limits.guess));
         limits

@@ -93,6 +93,12 @@ impl Speculation {
         self.most_guesses.is_some()
     }
 
+    /// Says that the pass is about to come to many lines.
+    pub(super) fn expect_many(&mut self) {
+        self.buffer.expect_many();
+        self.guesses.reserve(self.most_guesses.unwrap_or(0).saturating_sub(self.guesses.len()));
+    }
+
     pub(super) fn ends_at(&self, line: LineNumber) -> bool {
         self.end_of_trail == Some(line)
     }
@@ -141,6 +147,7 @@ impl Speculation {
 
     /// Empties the store buffer of lines, which include every guess.
     pub(super) fn drain(&mut self) {
+        self.wanted.reserve(self.guesses.len());
         self.buffer.drain(|want| self.wanted.push(want));
     }
 }

@@ -151,6 +151,11 @@ impl Tlb {
         self.wide = Some(Wide::new(frames, true));
     }
 
+    /// Suits it to a hart that uses far more lines than pages.
+    pub fn narrow(&mut self) {
+        self.table.data.fill_with(Window::narrow);
+    }
+
     /// Gives up all but `keep` of the access to a physical page, under every virtual address that it has.
     pub fn forget(&mut self, page: PageNumber, keep: Option<Access>) {
         self.table.forget(page, keep);

@@ -6,6 +6,9 @@
 //!
 //! The lookup has no time for a hash, and heaps lie far apart. So a window has many more rows than the table has
 //! entries. They take memory a *patch* at a time, as they are filled, and a window that takes too much gets fewer.
+//!
+//! An access to a far line finds no row, but still waits for the host to fetch one. So a window that has little to show may be
+//! *narrow*, with so few rows that they stay in the host's cache.
 
 use rustc_hash::FxHashMap;
 use spanvm_memory::{Frame, Rows};
@@ -21,9 +24,14 @@ const ERA_CLEARINGS: u32 = 64;
 const MOST_IDLE_PATCHES: usize = 128;
 /// A *sweep* over memory fills patch after patch and never comes back, so they are given back when there are so many.
 const SWEPT_PATCHES: usize = 256;
+/// A narrow window has two to the power of so many rows. It is widened if it is shown so many pages in one era, for so many eras.
+const NARROW_BITS: u8 = 11;
+const MOST_NARROW_SHOWINGS: usize = 32_768;
+const WIDENED_ERAS: u8 = 8;
 
 #[derive(Default)]
 pub(crate) struct Window {
+    width: Width,
     rows: Option<Rows>,
     /// The pages that were shown since the last clearing. Once it is full, any may have been.
     shown: Vec<u64>,
@@ -33,9 +41,31 @@ pub(crate) struct Window {
     showings: usize,
 }
 
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Width {
+    #[default]
+    Wide,
+    Narrow,
+    Widened {
+        eras_left: u8,
+    },
+}
+
 impl Window {
+    pub fn narrow() -> Self {
+        Self { width: Width::Narrow, ..Self::default() }
+    }
+
+    #[inline]
     pub fn rows(&mut self) -> &mut Rows {
-        self.rows.get_or_insert_with(|| Rows::new(Rows::most_bits()))
+        self.rows.get_or_insert_with(|| {
+            Rows::new(if self.width == Width::Narrow { NARROW_BITS } else { Rows::most_bits() })
+        })
+    }
+
+    /// Gives its rows back.
+    fn start_again(&mut self, width: Width) {
+        *self = Self { width, ..Self::default() };
     }
 
     /// The frame for so many bytes, if they are all in one page that is here.
@@ -46,11 +76,13 @@ impl Window {
 
     /// `most_patches` is a power of two, and always the same.
     pub fn show(&mut self, page: u64, frame: Frame, is_writable: bool, most_patches: usize) {
-        if self.patches.len() > most_patches {
+        if self.width == Width::Narrow && self.showings >= MOST_NARROW_SHOWINGS {
+            self.start_again(Width::Widened { eras_left: WIDENED_ERAS });
+        } else if self.patches.len() > most_patches {
             let bits = (most_patches * PATCH_ROWS).ilog2() as u8;
-            *self = Self { rows: Some(Rows::new(bits)), ..Self::default() };
+            *self = Self { rows: Some(Rows::new(bits)), width: self.width, ..Self::default() };
         } else if self.patches.len() == SWEPT_PATCHES && self.showings >= SWEPT_PATCHES * PATCH_ROWS / 2 {
-            *self = Self::default();
+            self.start_again(self.width);
         }
         self.showings += 1;
         self.rows().show(page, frame, is_writable);
@@ -92,7 +124,13 @@ impl Window {
         self.clearings = 0;
         let used = self.patches.values_mut().map(std::mem::take).filter(|&is_used| is_used).count();
         if self.patches.len() > MOST_IDLE_PATCHES + 2 * used {
-            *self = Self::default();
+            self.start_again(self.width);
+        }
+        match &mut self.width {
+            Width::Wide => {}
+            Width::Narrow => self.showings = 0,
+            Width::Widened { eras_left: 0 } => *self = Self::narrow(),
+            Width::Widened { eras_left } => *eras_left -= 1,
         }
     }
 

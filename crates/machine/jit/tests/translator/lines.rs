@@ -9,6 +9,7 @@ use spanvm_units::{Access, GuestTime, LINE_BYTES, LineNumber, PageNumber, RAM_BA
 
 use crate::machine::{Machine, Ram, page};
 use crate::race::{self, SHARED};
+use crate::runahead::{Guest, NEAR};
 use crate::same_state::seeds;
 use crate::trial;
 
@@ -180,4 +181,27 @@ fn fences_and_atomics_on_lines_keep_a_load_behind_an_earlier_store() {
 #[test]
 fn contended_atomics_on_a_line_lose_no_update() {
     race::assert_contended_atomics_lose_no_update(race);
+}
+
+/// The two pages want the same row, so the window is widened on the way, and narrowed again by the eras that follow.
+#[test]
+fn a_narrow_window_keeps_pages_apart_that_share_a_row() {
+    const LAPS: u64 = 40_000;
+    let mut guest = Guest::new(
+        &format!(
+            "li s2, {LAPS}; li s4, {NEAR} + (8 << 20)
+             1: ld t0, (s1); addi t0, t0, 1; sd t0, (s1); ld t1, (s4); addi t1, t1, 3; sd t1, (s4); addi s2, s2, -1; bnez s2, 1b
+                ecall"
+        ),
+        |_| 0,
+    );
+    let Guest { translator, hart, tlb, ram } = &mut guest;
+    ram.grow_to(NEAR + (9 << 20));
+    tlb.narrow();
+    for round in 1..4 {
+        let mut hart = hart.clone();
+        while translator.run(&mut hart, tlb, ram, u64::MAX, &AtomicBool::new(false)) == Exit::Limit {}
+        assert_eq!([hart.x[5], hart.x[6]], [round * LAPS, 3 * round * LAPS]);
+        (0..10).for_each(|_| tlb.trim());
+    }
 }

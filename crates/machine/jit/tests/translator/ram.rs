@@ -59,6 +59,10 @@ impl Ram {
         }
     }
 
+    pub fn grow_to(&mut self, end: u64) {
+        self.end = page_of(end);
+    }
+
     /// Gives it a table of frames, which every later TLB uses.
     pub fn share_frames(&mut self) {
         let near = self.page(PageNumber(0)).frame;
@@ -67,6 +71,7 @@ impl Ram {
 
     pub fn new_tlb(&self) -> Tlb {
         let mut tlb = Tlb::new();
+        self.lines.iter().for_each(|_| tlb.narrow());
         self.shared.iter().for_each(|frames| tlb.widen_eagerly(frames.clone()));
         tlb
     }

@@ -75,7 +75,9 @@ impl Tlbs {
         let frames = SharedFrames::new(count, cx, view);
         let new_tlb = |number: usize| {
             let mut tlb = Tlb::with_most_entries(if number < count { entries } else { chunk_entries });
-            if number < count && frames.is_eager_for(number) {
+            if number >= count {
+                tlb.narrow();
+            } else if frames.is_eager_for(number) {
                 frames.join(TlbId(number as u16)).into_iter().for_each(|table| tlb.widen_eagerly(table));
             }
             Box::new(tlb)
