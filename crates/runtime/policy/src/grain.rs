@@ -110,7 +110,7 @@ pub struct Grains {
     scatter: Scatter,
     /// Who uses the far pages that this node is home to.
     pub users: Users,
-    is_gathered: bool,
+    pub(crate) is_gathered: bool,
     /// Whether any vCPU is known to have run a program.
     pub(crate) has_programs: AtomicBool,
     window_fetches: u64,

@@ -187,7 +187,10 @@ impl Placer {
         if course.is_some() {
             steering.resume_from(*next, far.stay_left());
         }
-        let lends = self.switches.lending.applies(&tally, next.is_some());
+        // A lender takes a while to time its own link.
+        let is_link_slow = tally.is_link_slow || lender.is_some() && noted.is_link_slow;
+        let has_slow_table = is_link_slow && course == Some(Course::Spread);
+        let lends = self.switches.lending.applies(&tally, next.is_some(), has_slow_table);
         *lender = next.or(*lender).or(self.devices).filter(|_| lends);
         tally
     }

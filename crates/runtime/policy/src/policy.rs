@@ -415,7 +415,7 @@ impl Policy {
 
     /// Whether a program that misses a page should use it in a chunk. Gathered vCPUs behind a slow link keep their pages.
     pub fn is_far(&self, page: PageNumber) -> bool {
-        self.grains.of(page) == Grain::Line && !self.working_set.is_link_slow()
+        self.grains.of(page) == Grain::Line && !(self.grains.is_gathered && self.working_set.is_link_slow())
     }
 
     /// Whether [seniority](crate::seniority) counts, on a node that runs so many vCPUs.

@@ -312,6 +312,7 @@ impl Steering {
         if tally.is_link_slow || self.placement.is_none() && tally.has_stall() {
             self.link_is_slow_until = self.now.saturating_add(SLOW_LINK_MEMORY);
         }
+        let are_lines_slow = self.placement.is_none() && tally.relies_on_lines && tally.is_link_slow;
         let tally = Tally { is_link_slow: self.now < self.link_is_slow_until, ..tally };
         let tally = Tally { offer: tally.best_offer(), ..tally };
         if tally.has_exchange {
@@ -319,6 +320,8 @@ impl Steering {
         }
         if let Some((lesson, offer)) = tally.lesson.zip(tally.offer) {
             self.recall(lesson, offer);
+        } else if are_lines_slow && self.is_in_slow_exchange(&tally) && !tally.lacks_cores() {
+            self.end_stall(&tally);
         }
         tally
     }

@@ -7,6 +7,8 @@
 //! - it tells its backup its *working set* now and then. Whichever node the vCPUs are gathered on next, be it in a
 //!   later view, is given that list, and prefetches all of it at once.
 //!
+//! A node that runs chunks times its round trips too, but only so that [steering](crate::Steering) knows.
+//!
 //! Whoever has a list takes the link for slow, and passes that on with it. So the lists are withdrawn once round trips are quick again.
 
 use std::sync::atomic::AtomicBool;
@@ -30,6 +32,9 @@ const KEPT_AFTER_HANDOVER: Duration = Duration::from_secs(5);
 /// A link is slow if so many round trips in a row have taken this long.
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(1);
 const SLOW_IN_A_ROW: u32 = 4;
+/// Busy nodes are often late with an echo, so beside chunks it takes more of them, and they are asked for more often.
+const SLOW_BESIDE_CHUNKS: u32 = 12;
+const PING_BESIDE_CHUNKS: Duration = Duration::from_millis(50);
 const QUICK_BEFORE_WITHDRAWAL: u32 = 8;
 /// Each epoch that writes a page has it remembered for so many more, which are several seconds.
 const EPOCHS_PER_WRITE: u16 = 128;
@@ -71,6 +76,8 @@ pub struct WorkingSet {
 #[derive(Default)]
 struct State {
     slow_in_a_row: u32,
+    /// The same, for a node that does not have all the vCPUs.
+    slow_beside_chunks: u32,
     /// How many quick round trips it still takes, if the link has been slow.
     quick_to_withdrawal: u32,
     pinged_at: Duration,
@@ -102,9 +109,21 @@ impl WorkingSet {
         self.is_link_slow.load(Relaxed)
     }
 
-    /// Whether that is so, or this node has a list, which only a slow link leads to.
+    /// Whether that is so, or this node's chunks are behind one, or it has a list, which only a slow link leads to.
     pub fn knows_of_slow_link(&self) -> bool {
-        self.is_link_slow() || !self.state.lock().pages.is_empty()
+        let state = self.state.lock();
+        self.is_link_slow() || state.slow_beside_chunks >= SLOW_BESIDE_CHUNKS || !state.pages.is_empty()
+    }
+
+    /// Time has passed on a node that `runs_chunks` or not. Returns a ping for another, if one is due.
+    pub fn poll_ping_for_chunks(&self, now: Duration, runs_chunks: bool) -> Option<Hint> {
+        let mut state = self.state.try_lock()?;
+        state.slow_beside_chunks *= u32::from(runs_chunks);
+        let is_due = runs_chunks && state.placement.is_none() && now >= state.pinged_at + PING_BESIDE_CHUNKS;
+        is_due.then(|| {
+            state.pinged_at = now;
+            Hint::Ping(now)
+        })
     }
 
     /// Time has passed on the node `me`, whose checkpoints `backup` keeps.
@@ -121,6 +140,7 @@ impl WorkingSet {
             state.pages = Vec::new();
         }
         if std::mem::replace(&mut state.placement, placement) != placement {
+            state.slow_beside_chunks = 0;
             // A list may have come before this look, and told the node with the vCPUs that its link is slow.
             if placement != Some(me) {
                 self.set_slow_in_a_row(&mut state, 0);
@@ -159,7 +179,10 @@ impl WorkingSet {
         match hint {
             Hint::Ping(at) => return Some(WorkingSetAdvice::Send(from, Hint::Echo(at))),
             Hint::Echo(at) => {
-                let is_slow = has_vcpus && (is_host_loaded || now.saturating_sub(at) >= SLOW_ROUND_TRIP);
+                let is_late = now.saturating_sub(at) >= SLOW_ROUND_TRIP;
+                state.slow_beside_chunks =
+                    if is_late && !has_vcpus { state.slow_beside_chunks.saturating_add(1) } else { 0 };
+                let is_slow = has_vcpus && (is_host_loaded || is_late);
                 self.set_slow_in_a_row(state, if is_slow { state.slow_in_a_row + 1 } else { 0 });
                 if has_vcpus && !is_slow && state.quick_to_withdrawal > 0 {
                     state.quick_to_withdrawal -= 1;

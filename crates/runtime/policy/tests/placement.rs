@@ -1,13 +1,16 @@
-//! How many vCPUs one node may be asked to run, and what a new view remembers.
+//! What the placer makes of all nodes' tallies.
 
-use spanvm_policy::{CachePages, Offer, Placer, Policy, Report, Tally, WINDOW_TICKS};
-use spanvm_units::{GuestTime, NodeId, Shape, View, ViewId};
+use spanvm_policy::{Arrangement, CachePages, Offer, Placer, Policy, Report, Tally, WINDOW_TICKS};
+use spanvm_units::{GuestTime, Member, NodeId, Shape, View, ViewId};
 
 const NODE: NodeId = NodeId(1);
 const CORES: usize = 3;
 
-fn gathers_after_a_stall(vcpus: u16, is_repairing: bool) -> bool {
-    let (members, homes, stripes, inheritances, degraded, replicas, backups) = Default::default();
+fn advice_after(vcpus: u16, tally: Tally) -> Arrangement {
+    let address = ([127, 0, 0, 1], 1).into();
+    let member = |id| Member { id, address, pid: 0, budget_pages: 0, spill_pages: 0, file_system: 0 };
+    let members = vec![member(NODE), member(NodeId(2))];
+    let (homes, stripes, inheritances, degraded, replicas, backups) = Default::default();
     let mut placer = Placer::default();
     placer.learn_hosts(&View {
         id: ViewId(1),
@@ -23,6 +26,12 @@ fn gathers_after_a_stall(vcpus: u16, is_repairing: bool) -> bool {
         replicas,
         backups,
     });
+    placer.on_report(Report { tally, ..Report::default() });
+    placer.decide(false);
+    placer.advice()
+}
+
+fn gathers_after_a_stall(vcpus: u16, is_repairing: bool) -> bool {
     let tally = Tally {
         elapsed: WINDOW_TICKS,
         longest_fight: GuestTime::TICKS_PER_SECOND,
@@ -30,9 +39,7 @@ fn gathers_after_a_stall(vcpus: u16, is_repairing: bool) -> bool {
         is_repairing,
         ..Tally::default()
     };
-    placer.on_report(Report { tally, ..Report::default() });
-    placer.decide(false);
-    placer.advice().gathered_on == Some(NODE)
+    advice_after(vcpus, tally).gathered_on == Some(NODE)
 }
 
 #[test]
@@ -60,4 +67,27 @@ fn a_new_view_hears_of_the_table_that_the_last_one_used() {
         (tally.is_busy_with_lines, tally.rented_pages)
     };
     assert_eq!([next_tally(), next_tally()], [(true, 9000), (false, 0)]);
+}
+
+#[test]
+fn a_table_behind_slow_links_has_its_harts_lent_or_is_gathered_for_an_exchange_that_one_node_can_run() {
+    let advice = |is_link_slow, has_exchange, busy_vcpus| {
+        let tally = Tally {
+            elapsed: WINDOW_TICKS,
+            active: busy_vcpus * WINDOW_TICKS,
+            offer: Offer::of(NODE, CORES, 20),
+            relies_on_lines: true,
+            is_busy_with_lines: true,
+            rented_pages: 9000,
+            is_link_slow,
+            has_exchange,
+            ..Tally::default()
+        };
+        let advice = advice_after(20, tally);
+        (advice.gathered_on, advice.lender)
+    };
+    assert_eq!(advice(false, true, 2), (None, None));
+    assert_eq!(advice(true, false, 2), (None, Some(NODE)));
+    assert_eq!(advice(true, true, 20), (None, Some(NODE)));
+    assert_eq!(advice(true, true, 2), (Some(NODE), None));
 }

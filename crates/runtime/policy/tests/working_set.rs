@@ -102,3 +102,19 @@ fn lists_are_withdrawn_once_a_link_that_seemed_slow_has_been_quick_for_two_secon
     assert_eq!([withdrawals(7, 0), withdrawals(1, 0), withdrawals(20, 0)], [0, 1, 0]);
     assert!(!policy.working_set.knows_of_slow_link());
 }
+
+#[test]
+fn a_node_that_runs_chunks_learns_of_a_slow_link_but_keeps_its_lines() {
+    let (set, mut now) = (Policy::default().working_set, Duration::ZERO);
+    let mut knows_after = |pings, round_trip_us| {
+        for _ in 0..pings {
+            now += Duration::from_millis(50);
+            let Some(Hint::Ping(at)) = set.poll_ping_for_chunks(now, true) else { panic!("no ping is due") };
+            set.on_hint(now + Duration::from_micros(round_trip_us), OTHER, Hint::Echo(at), false, false);
+        }
+        set.knows_of_slow_link()
+    };
+    assert_eq!([knows_after(11, 1200), knows_after(1, 200), knows_after(12, 1200)], [false, false, true]);
+    assert!(!set.is_link_slow());
+    assert!(set.poll_ping_for_chunks(now * 2, false).is_none() && !set.knows_of_slow_link());
+}

@@ -137,6 +137,10 @@ pub(super) fn keep_working_set(guest: &Dispatcher, now: Duration) {
     for advice in node.policy.working_set.on_time(now, node.id, backup, node.kernel_node()) {
         follow(guest, advice);
     }
+    let ping = node.policy.working_set.poll_ping_for_chunks(now, node.policy.grains.are_far());
+    if let Some((to, ping)) = backup.zip(ping) {
+        node.send(to, Message::Hint(ping));
+    }
 }
 
 pub(super) fn handle_hint(guest: &Dispatcher, from: NodeId, hint: Hint) -> Result<(), Refused> {

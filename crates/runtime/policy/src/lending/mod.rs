@@ -22,6 +22,7 @@ pub enum Lending {
     /// Whole vCPUs are gathered, grouped or spread. This is for measurement.
     Never,
     /// When the vCPUs cannot be gathered, and spreading them has [stalled](stalls) their kernel.
+    /// So too when they share a vast table behind slow links.
     #[default]
     AfterStall,
     /// Gathered vCPUs lend the harts of a program's threads too.
@@ -39,11 +40,12 @@ pub enum Lending {
 }
 
 impl Lending {
-    /// Whether one node should have the kernel and lend harts, after an epoch with this tally.
-    pub(crate) fn applies(self, tally: &Tally, is_gathered: bool) -> bool {
+    /// Whether one node should have the kernel and lend harts, after an epoch with this tally. They may use a vast table behind slow links.
+    pub(crate) fn applies(self, tally: &Tally, is_gathered: bool, has_slow_table: bool) -> bool {
         match self {
             Self::Never => false,
             _ if tally.has_kernel_stalled && tally.offer.is_none() && !is_gathered => true,
+            _ if has_slow_table => true,
             Self::AfterStall => false,
             Self::Adaptive => tally.has_booted && is_gathered,
             Self::Always | Self::Random => tally.has_booted,

@@ -37,8 +37,8 @@ impl KernelStalls {
         let excess = tally.kernel_fighting.saturating_sub(tally.kernel_fights.saturating_mul(ALLOWANCE));
         let grown = self.lag.saturating_add(excess.min(tally.elapsed.saturating_mul(2)));
         let is_for_programs = tally.has_booted || tally.expects_programs;
-        // Beside chunks, a kernel waits for them and not for a slow node.
-        let counts = was_spread && is_for_programs && !tally.relies_on_lines;
+        // Beside chunks on quick links, a kernel waits for them and not for a slow node.
+        let counts = was_spread && is_for_programs && (!tally.relies_on_lines || tally.is_link_slow);
         self.lag = if counts { grown.saturating_sub(tally.elapsed) } else { 0 };
         let longest_fight = tally.longest_fight.max(self.lag);
         let stalls = match was_spread {
