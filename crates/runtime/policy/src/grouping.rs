@@ -83,6 +83,11 @@ impl Grouping {
         self.hosts.clone()
     }
 
+    /// Ends every group.
+    pub(crate) fn dissolve(&mut self) {
+        (self.hosts, self.programs) = Default::default();
+    }
+
     pub(crate) fn members(&self) -> &[NodeId] {
         &self.members
     }

@@ -9,14 +9,16 @@ use spanvm_units::{GuestTime, NodeId, View};
 
 use crate::lending::KernelStalls;
 use crate::{
-    Activity, Arrangement, Course, FarSteering, FillSteering, Grouping, Offer, Placement, Steering, Switches,
-    Tally, WINDOW_TICKS,
+    Activity, Arrangement, BootSteering, Course, FarSteering, FillSteering, Fills, Grouping, Heuristic,
+    Offer, Placement, Steering, Switches, Tally, WINDOW_TICKS,
 };
 
 /// With more, even a trial of gathering takes seconds to give each vCPU a few slices.
 const MOST_GATHERED_PER_CORE: usize = 128;
 /// A failover has no time for a long trial, and parity is made by the epoch, which a crowded node makes long.
 const MOST_PER_CORE_IN_REPAIR: u64 = 48;
+/// A kernel that has just run its first program is still starting the system.
+const STAY_AFTER_BOOT: u64 = GuestTime::TICKS_PER_SECOND;
 
 /// What some nodes' vCPUs did in an epoch.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -25,6 +27,8 @@ pub struct Report {
     pub tally: Tally,
     /// One by one, unless they were idle.
     pub activities: Vec<Activity>,
+    /// What they filled, until the guest has run a program.
+    pub fills: Fills,
 }
 
 /// A node's tallies, and what they have led to.
@@ -45,6 +49,7 @@ struct Tallies {
     /// This node's, of the running epoch.
     running: Tally,
     activities: Vec<Activity>,
+    fills: Fills,
     /// The end of that, which is up to a window long, so that a change of phase shows at once.
     lately: Tally,
     lately_since: GuestTime,
@@ -53,6 +58,7 @@ struct Tallies {
     /// All nodes', of the last epoch for which all have come.
     last: Tally,
     steering: Steering,
+    boot: BootSteering,
     far: FarSteering,
     fill: FillSteering,
     grouping: Grouping,
@@ -68,6 +74,7 @@ impl Report {
     pub fn merge(&mut self, other: Self) {
         self.tally.merge(other.tally);
         self.activities.extend(other.activities);
+        self.fills.merge(other.fills);
     }
 }
 
@@ -121,6 +128,11 @@ impl Placer {
         self.tallies.lock().activities.push(activity);
     }
 
+    /// The same, for the pages that it has filled.
+    pub(crate) fn on_fill(&self, pages: u64) {
+        self.tallies.lock().fills.merge(Fills { vcpus: 1, pages });
+    }
+
     /// Ends this node's tally of an epoch. A node that has the vCPUs already, or else the devices, is worth more than
     /// its room.
     pub fn on_cut(
@@ -141,7 +153,8 @@ impl Placer {
             devices_offer: offer.filter(|_| has_devices),
             ..std::mem::take(&mut self.tallies.get_mut().running)
         };
-        Report { tally, activities: std::mem::take(&mut self.tallies.get_mut().activities) }
+        let Tallies { activities, fills, .. } = self.tallies.get_mut();
+        Report { tally, activities: std::mem::take(activities), fills: std::mem::take(fills) }
     }
 
     /// Some nodes' report of the epoch that is being staged has come.
@@ -153,7 +166,7 @@ impl Placer {
     /// vCPUs are now.
     pub fn decide(&self, ended_with_move: bool) -> Tally {
         let tallies = &mut *self.tallies.lock();
-        let Report { tally, mut activities } = std::mem::take(&mut tallies.staging);
+        let Report { tally, mut activities, fills } = std::mem::take(&mut tallies.staging);
         // A lender and a borrower both report on a vCPU, and their reports reach each node in any order.
         activities.sort_unstable_by_key(|it| (it.vcpu, it.space, it.running, it.active, it.fighting));
         let [offer, devices_offer] =
@@ -165,8 +178,15 @@ impl Placer {
         if ended_with_move {
             return tally;
         }
-        let Tallies { steering, far, fill, grouping, next, lender, .. } = tallies;
+        let Tallies { steering, boot, far, fill, grouping, next, lender, .. } = tallies;
         let noted = steering.note(tally);
+        let steers_boot = self.switches.is_on(Heuristic::BootSteering) && !self.switches.shuffles;
+        if let Some(placement) = steers_boot.then(|| boot.handle_epoch(&tally, fills, self.vcpus)).flatten() {
+            (*next, *lender) = (placement, None);
+            steering.resume_from(placement, STAY_AFTER_BOOT);
+            grouping.dissolve();
+            return tally;
+        }
         let course = far.handle_tally(noted, steering.keeps_gathered(&noted));
         let course = fill.handle_tally(tally).then_some(Course::Spread).or(course);
         if self.switches.shuffles {
@@ -204,6 +224,11 @@ impl Placer {
         self.tallies.lock().last
     }
 
+    /// Whether the vCPUs are to be spread because their booting kernel fills memory.
+    pub(crate) fn is_filling(&self) -> bool {
+        self.tallies.lock().boot.is_filling()
+    }
+
     /// Whether the vCPUs are gathered because their threads fight.
     pub(crate) fn calls_for_pages(&self) -> bool {
         self.tallies.lock().far.course() == Some(Course::Gather)
@@ -238,7 +263,7 @@ impl Placer {
         if lately.elapsed >= WINDOW_TICKS && !awaits {
             (tallies.lately, tallies.lately_since) = (Tally::default(), now);
         }
-        awaits || self.switches.erratic_seed.is_some()
+        awaits || tallies.boot.awaits_tally() || self.switches.erratic_seed.is_some()
     }
 }
 

@@ -12,10 +12,13 @@ use crate::backoff::Backoff;
 use crate::boost::Boost;
 use crate::delegation::Scores;
 use crate::dirty_limit::Dirtying;
+use crate::dozing::Doze;
+use crate::filler::Filler;
 use crate::recent_pages::{RecentPages, RecentRequests};
 use crate::runahead::Accounts;
 use crate::seniority::{FEW_VCPUS, Polling};
 use crate::slices::SPINNERS_SLICE_INSTRUCTIONS;
+use crate::streamers::Streamers;
 use crate::time_slicing::{HotPages, WriteStreak};
 use crate::timesheet::{Between, Timesheet};
 use crate::write_predictor::{RecentLoads, WritePredictor};
@@ -54,7 +57,10 @@ pub struct Policy {
     contested: RecentPages<4096>,
     /// Pages that boosted vCPUs have missed lately, here or on a node that asked this home.
     urgent: RecentPages<251>,
+    /// Contested pages that [filling](crate::filler) vCPUs have written.
+    counters: RecentPages<1021>,
     requested: RecentRequests,
+    streamers: Streamers,
     runahead: Accounts,
     /// Those of all programs.
     line_misses: AtomicU64,
@@ -62,6 +68,8 @@ pub struct Policy {
     limits_dirtying: AtomicBool,
     /// Whether any vCPU is known to have run a program.
     has_booted: AtomicBool,
+    /// Whether the vCPUs are spread, or are about to be, since their booting kernel fills memory.
+    is_filling: AtomicBool,
     devices_share: Mutex<WriteShare>,
 }
 
@@ -72,15 +80,20 @@ pub struct History {
     pub quantum: Quantum,
     recent_loads: RecentLoads,
     streams: Streams,
+    streamed_in: Epoch,
+    filler: Filler,
     write_streak: WriteStreak,
     boost: Boost,
     backoff: Backoff,
+    doze: Doze,
     polling: Polling,
     dirtying: Dirtying,
     /// Its kernel's, and its programs'.
     shares: [WriteShare; 2],
     timesheet: Timesheet,
     was_spinning: bool,
+    /// Whether its slice began at a high address, in a kernel that leaves the low ones to programs.
+    is_in_high_kernel: bool,
     /// Whether its kernel resumes before programs, where it runs now.
     is_kernel_first: bool,
     /// Counts its hits on lines that have been reported.
@@ -172,7 +185,8 @@ impl Policy {
         self.working_set.enter_view();
         let graced_since = failed_over_at.filter(|_| self.uses(Heuristic::RecoveryGrace));
         self.grace = graced_since.map(RecoveryGrace::after_failover).unwrap_or_default();
-        (self.urgent, self.requested, self.runahead, self.limits_dirtying) = Default::default();
+        (self.urgent, self.requested, self.runahead, self.limits_dirtying, self.is_filling) =
+            Default::default();
         (self.contested, self.hot_pages) = Default::default();
     }
 
@@ -185,6 +199,7 @@ impl Policy {
     pub fn on_tally(&self, tally: &Tally) {
         self.limits_dirtying.store(tally.is_output_pressing && !tally.is_repairing, Relaxed);
         self.has_booted.fetch_or(tally.has_booted, Relaxed);
+        self.is_filling.store(self.placer.is_filling(), Relaxed);
         self.grains.has_programs.store(tally.has_booted, Relaxed);
         if tally.is_busy_with_lines {
             self.grains.on_call_for_chunks();
@@ -220,6 +235,9 @@ impl Policy {
         if activity.active > 0 && self.uses(Heuristic::Grouping) {
             self.placer.on_activity(activity);
         }
+        if let pages @ 1.. = history.filler.take_pages() {
+            self.placer.on_fill(pages);
+        }
     }
 }
 
@@ -237,6 +255,7 @@ impl Policy {
         history.is_kernel_first = is_gathered && self.uses(Heuristic::KernelFirst);
         history.timesheet.vote(cpu.space);
         history.timesheet.is_in_kernel = !cpu.is_user;
+        history.is_in_high_kernel = cpu.pc.cast_signed() < 0;
         let contested_ticks = history.timesheet.begin_slice(now);
         let holds_timer = contested_ticks > 0 && !cpu.is_user && self.uses(Heuristic::TimerHold);
         // No other node waits for the pins of gathered vCPUs.
@@ -313,9 +332,16 @@ impl Policy {
 
     /// A vCPU is interrupted. Sending an interrupt or a fence counts as being woken from idleness.
     pub fn on_interrupt(&self, history: &mut History, cpu: Cpu, was_idle: bool) {
+        history.doze.handle_interrupt();
         if self.uses(Heuristic::Boost) {
             history.boost.handle_interrupt(cpu, was_idle);
         }
+    }
+
+    /// A vCPU, one of so many in the guest, has nothing to do.
+    pub fn on_idle(&self, history: &mut History, cpu: Cpu, vcpus: u16, now: GuestTime) {
+        let is_booting = !self.has_booted() && history.is_in_high_kernel && self.uses(Heuristic::Backoff);
+        history.doze.handle_idle(cpu, vcpus, is_booting, now);
     }
 
     /// Whether workers should prefer one vCPU each, if the cache is full. Where misses are slow, the others would stand still.
@@ -335,7 +361,11 @@ impl Policy {
 
     /// How long a vCPU should keep a page that it was granted for writing.
     pub fn pin_hold(&self) -> PinHold {
-        if self.uses(Heuristic::PinHold) { PinHold::USUAL } else { PinHold::LEAST }
+        match self.uses(Heuristic::PinHold) {
+            true if self.is_filling.load(Relaxed) => PinHold::FILLING,
+            true => PinHold::USUAL,
+            false => PinHold::LEAST,
+        }
     }
 }
 
@@ -390,6 +420,10 @@ impl Policy {
         if history.was_spinning {
             self.delegation.handle_wait(page);
         }
+        let may_be_counter = access == Access::Write && is_remote && self.is_filling.load(Relaxed);
+        if may_be_counter && self.is_counter(history, page, cpu) {
+            return Advice::Delegate(access);
+        }
         if self.uses(Heuristic::TimeSlicing)
             && self.hot_pages.handle_miss(&mut history.write_streak, page, access, situation.vcpus)
         {
@@ -401,6 +435,14 @@ impl Policy {
             && !situation.is_gathered
             && is_remote;
         if delegates { Advice::Delegate(access) } else { Advice::FetchPage(access) }
+    }
+
+    /// Whether a booting kernel's write to another node's page should run at its home, as one to a [counter](crate::filler).
+    fn is_counter(&self, history: &mut History, page: PageNumber, cpu: Cpu) -> bool {
+        if history.filler.is_filling() && self.is_contested(page) {
+            self.counters.add(page);
+        }
+        self.counters.has(page) && history.filler.delegates(cpu.retired)
     }
 
     /// A program has missed a line. Says whether it may sweep: whether few others miss lines too. Many would keep recalling
@@ -496,6 +538,9 @@ impl Policy {
     ) -> bool {
         if access == Access::Write {
             self.write_predictor.handle_store(&mut history.recent_loads, page, !is_gathered);
+            if !self.has_booted() && history.is_in_high_kernel {
+                history.filler.handle_write(page);
+            }
         }
         let is_in_stream = history.streams.handle_use(page, access);
         // Runahead may have hidden the waits that start a stream.
@@ -523,6 +568,8 @@ impl Policy {
         situation: Situation,
         prefetch: impl FnMut(Guess) -> bool,
     ) {
+        let situation =
+            Situation { vcpus: self.streamers.count(&mut history.streamed_in, situation.epoch), ..situation };
         history.streams.extend(|access| Streams::widest_window(access, situation), prefetch);
     }
 
@@ -579,6 +626,11 @@ impl History {
     /// Until when it should rest in order to [back off](crate::backoff).
     pub fn backs_off_until(&self, cpu: Cpu) -> Option<GuestTime> {
         self.backoff.rests_until(cpu)
+    }
+
+    /// Until when it should [doze](crate::dozing), if it is idle.
+    pub fn dozes_until(&self, cpu: Cpu) -> Option<GuestTime> {
+        self.doze.until(cpu)
     }
 
     /// Whether it has been told to rest since it last wrote a page.

@@ -101,5 +101,7 @@ impl TimerHold {
 
 impl PinHold {
     pub(crate) const USUAL: Self = Self { instructions: 1_000, misses: 8 };
+    /// For a booting kernel that is spread to [fill](crate::filler) memory.
+    pub(crate) const FILLING: Self = Self { instructions: 200_000, misses: 8 };
     pub(crate) const LEAST: Self = Self { instructions: 1, misses: 0 };
 }

@@ -41,6 +41,7 @@ heuristics! {
     Backoff "backoff" "In a long boot, a vCPU that has kept a tick waiting while it queued for a lock rests, and only the first ticks often",
     Gathering "gathering" "All vCPUs move to one node when that is faster",
     Grouping "grouping" "The vCPUs of a program whose threads fight move to one node, apart from the rest",
+    BootSteering "boot-steering" "A large kernel boots gathered, but is spread while it writes its records of all pages",
     Credit "credit" "A gathered node writes its copies again after a cut with no round trip",
     Compression "compression" "Cold copies are compressed before they are evicted",
     WorkingSet "working-set" "On a slow link, the working set follows the vCPUs",

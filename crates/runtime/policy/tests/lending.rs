@@ -100,7 +100,7 @@ fn kernel_whose_misses_take_milliseconds_is_gathered_however_fast_its_programs_r
             ..Tally::default()
         };
         (0..10).any(|_| {
-            policy.placer.on_report(spanvm_policy::Report { tally, activities: Vec::new() });
+            policy.placer.on_report(spanvm_policy::Report { tally, ..Default::default() });
             policy.placer.decide(false);
             policy.placer.advice().gathered_on.is_some()
         })

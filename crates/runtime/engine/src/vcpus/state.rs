@@ -205,7 +205,15 @@ impl VcpuState {
                 }
             }
             Exit::Miss { page, access } => self.missed = Some((page, access)),
-            Exit::Idle => self.vcpu.handle_idle(),
+            Exit::Idle => {
+                self.vcpu.handle_idle();
+                node.policy.on_idle(
+                    &mut self.history,
+                    observe(&self.vcpu),
+                    node.view.shape.vcpus,
+                    node.now(),
+                );
+            }
             Exit::Device(access) => {
                 self.vcpu.handle_device_access(access, vcpus, has_lane_room, &mut actions)
             }
@@ -338,7 +346,8 @@ impl VcpuState {
         let cpu =
             (self.parked.is_none() && self.pins.is_empty() && !self.is_in_chunk() && !self.keeps_holds())
                 .then(|| self.cpu())?;
-        self.history.rests_until(node.epoch, cpu).or(self.history.backs_off_until(cpu))
+        let doze = self.history.dozes_until(cpu).filter(|_| self.vcpu.is_idle());
+        self.history.rests_until(node.epoch, cpu).or(self.history.backs_off_until(cpu)).or(doze)
     }
 
     pub fn rank(&self) -> Rank {
