@@ -9,6 +9,7 @@ use spanvm_units::GuestTime;
 use vm_fdt::{Error, FdtWriter};
 
 use super::NumaNode;
+use super::banks::Bank;
 use crate::layout::{self, IMSIC_FILE_BYTES, VIRTIO_SLOT_BYTES, Window};
 use crate::{Config, virtio};
 
@@ -40,6 +41,7 @@ const FIRST_VCPU_PHANDLE: u32 = 2;
 pub(super) struct Machine<'a> {
     pub config: &'a Config,
     pub numa: &'a [NumaNode],
+    pub banks: &'a [Bank],
     pub cmdline: &'a str,
     pub initrd: Option<Range<u64>>,
     pub imsic: bool,
@@ -74,11 +76,11 @@ impl Machine<'_> {
     }
 
     fn memory(&self, tree: &mut FdtWriter) -> Result<(), Error> {
-        for (id, NumaNode { ram, .. }) in (0..).zip(self.numa).filter(|(_, node)| !node.ram.is_empty()) {
+        for (id, ram) in self.banks {
             node(tree, &format!("memory@{:x}", ram.start), |tree| {
                 tree.property_string("device_type", "memory")?;
                 tree.property_array_u64("reg", &[ram.start, ram.end - ram.start])?;
-                tree.property_u32("numa-node-id", id)
+                tree.property_u32("numa-node-id", *id)
             })?;
         }
         Ok(())

@@ -4,6 +4,7 @@
 //! first GiB, as far as can be from a kernel that treats what follows it as free. Everything is checked
 //! here, so that a guest which cannot boot is refused before it starts.
 
+mod banks;
 mod device_tree;
 mod error;
 mod kernel;
@@ -77,9 +78,10 @@ pub fn prepare(
     let initrd_bytes = initrd.map_or(0, |initrd| initrd.len() as u64);
     let least_bytes = if kernel.format == Format::Elf { 0 } else { LEAST_LINUX_NUMA_BYTES + initrd_bytes };
     let numa = &merge_if_small(numa, least_bytes);
+    let banks = &if kernel.format == Format::Elf { banks::whole(numa) } else { banks::with_gaps(numa) };
     let describe = |initrd_address: u64| {
         let initrd = initrd.map(|_| initrd_address..initrd_address + initrd_bytes);
-        Machine { config, numa, cmdline, initrd, imsic: kernel.format == Format::Elf }.describe()
+        Machine { config, numa, banks, cmdline, initrd, imsic: kernel.format == Format::Elf }.describe()
     };
     // The tree's size does not depend on the addresses in it.
     let tree_room = whole_pages(describe(0)?.len() as u64);

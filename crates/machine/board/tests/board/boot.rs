@@ -173,3 +173,27 @@ fn tree_of_the_largest_guest_fits_the_two_mib_that_linux_maps() {
     let boot = prepare(&image(0), None, "", &config, &[]).unwrap();
     assert!(boot.segments[1].bytes.len() <= 2 << 20, "{} bytes", boot.segments[1].bytes.len());
 }
+
+#[test]
+fn each_large_node_but_the_first_is_shown_to_linux_with_a_gap() {
+    const BYTES: u64 = 8 << 30;
+    let node = |n: u16| {
+        let start = RAM_BASE + u64::from(n) * BYTES;
+        NumaNode { vcpus: n..n + 1, ram: start..start + BYTES }
+    };
+    let (numa, config) = (Vec::from_iter((0..2).map(node)), Config { ram_bytes: 2 * BYTES, ..config(2) });
+    let [linux, toy] =
+        [image(0), elf(KERNEL)].map(|kernel| source(&prepare(&kernel, None, "", &config, &numa).unwrap()));
+    let banks = linux.split("memory@").skip(1).map(|bank| {
+        let value = |name: &str| bank.split_once(name).unwrap().1.split_once('>').unwrap().0;
+        (value("reg = <"), value("numa-node-id = <"))
+    });
+    let expected = [
+        ("0x00 0x80000000 0x01 0xffc00000", "0x00"),
+        ("0x02 0x7fc00000 0x00 0x200000", "0x01"),
+        ("0x02 0x7fe00000 0x00 0x200000", "0x00"),
+        ("0x02 0x80000000 0x02 0x00", "0x01"),
+    ];
+    assert_eq!(Vec::from_iter(banks), expected);
+    assert_eq!(toy.matches("memory@").count(), 2);
+}
