@@ -270,8 +270,11 @@ impl Scheduler {
         if first.is_some() || !guest_may_run {
             return first;
         }
-        let minded = self.minders.pop_own(worker.cursor.number).map(Task::Vcpu);
-        let busy = minded.or_else(|| self.queues.pop(&mut worker.cursor)).or_else(|| self.background.pop());
+        // The queue comes first, since a minded vCPU that has yielded to it is at hand again at once.
+        let queued = self.queues.pop(&mut worker.cursor);
+        let busy = queued
+            .or_else(|| self.minders.pop_own(worker.cursor.number).map(Task::Vcpu))
+            .or_else(|| self.background.pop());
         busy.or_else(|| self.spinning.pop()).or_else(|| self.boosted.pop())
     }
 
