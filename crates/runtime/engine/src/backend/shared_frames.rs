@@ -69,8 +69,12 @@ impl SharedFrames {
 
     /// Whether TLBs that the page's shard does not know of may have more of it than `keep`.
     pub fn allows_more(&self, page: PageNumber, keep: Option<Access>) -> bool {
-        self.table().and_then(|table| table.get(page)).map(|(_, access)| access) > keep
-            && !planted("frame-table-beside-chunk")
+        self.most_of(page) > keep && !planted("frame-table-beside-chunk")
+    }
+
+    /// The most that the table allows of a page.
+    pub fn most_of(&self, page: PageNumber) -> Option<Access> {
+        self.table().and_then(|table| table.get(page)).map(|(_, access)| access)
     }
 
     /// Cuts a page's entry down to `keep`. Returns the TLBs that may have taken more from it.

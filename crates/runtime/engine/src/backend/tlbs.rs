@@ -226,6 +226,10 @@ impl Tlbs {
 
     /// A chunk's TLB is about to be given a page, under the lock of its shard.
     pub fn guard(&self, id: TlbId, page: PageNumber, access: Access) {
+        debug_assert!(
+            self.frames.most_of(page).is_none_or(|shared| shared.max(access) == Access::Read),
+            "a wide TLB can use page {page} under a chunk"
+        );
         self.all[usize::from(id.0)].state.lock().1.add(page, access);
     }
 
