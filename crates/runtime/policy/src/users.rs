@@ -8,7 +8,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU8, AtomicU32};
 
-use spanvm_memory::sparse_table;
+use spanvm_memory::{prefetch, sparse_table};
 use spanvm_units::{LineNumber, PageNumber, VcpuId};
 
 use crate::regions::{REGION_PAGES, adjust};
@@ -60,11 +60,14 @@ impl Users {
         &self,
         vcpu: VcpuId,
         serial: u32,
-        lines: impl ExactSizeIterator<Item = LineNumber>,
+        lines: impl ExactSizeIterator<Item = LineNumber> + Clone,
     ) -> Vec<PageNumber> {
         let worth = if lines.len() <= MOST_LINES_OF_A_MISS { WORTH_OF_A_MISS } else { 1 };
         let (user, serial) = (vcpu.index() as u32 % mask(USER_BITS) + 1, serial & mask(SERIAL_BITS));
         let pages = lines.map(|line| line.page());
+        for entry in pages.clone().filter_map(|page| crate::grain::entry(&self.pages, page)) {
+            prefetch(entry.as_ptr().addr());
+        }
         pages.filter(|&page| self.note(page, user, serial, worth).unwrap_or(false)).collect()
     }
 

@@ -13,7 +13,7 @@ use crate::wire::{Message, Refused};
 pub(super) fn note_use(
     guest: &Dispatcher,
     (HolderId(host, vcpu), ticket): Request,
-    lines: impl ExactSizeIterator<Item = LineNumber>,
+    lines: impl ExactSizeIterator<Item = LineNumber> + Clone,
 ) {
     let node = &guest.node;
     match node.policy.grains.users.handle_request(vcpu, ticket.serial, lines) {
