@@ -174,8 +174,21 @@ impl Grains {
 
     /// A page's home has seen one of this node's vCPUs use it, and no other.
     pub fn on_own(&self, page: PageNumber) {
-        self.regions.handle_own(page);
-        self.set(page, OWN);
+        if !self.regions.is_table(page) {
+            self.regions.handle_own(page);
+            self.set(page, OWN);
+        }
+    }
+
+    /// A chunk has had a whole page for the sake of a store or two, among many such.
+    pub fn on_scattered_write(&self, page: PageNumber) {
+        self.regions.handle_item(page);
+        self.set(page, LOST);
+    }
+
+    /// A scan has found that an array of pointers leads to some lines.
+    pub fn on_items(&self, lines: impl Iterator<Item = LineNumber>) {
+        lines.step_by(FINDS_PER_PAYMENT.into()).for_each(|line| self.regions.handle_item(line.page()));
     }
 
     /// Whether that still stands.

@@ -3,6 +3,7 @@
 //! - Chunks write all over a *scattered* region, so it is most likely part of a shared table. A page of it is not used whole
 //!   just because the node happens to have it, as it does after the kernel has cleared it.
 //! - Homes have called several pages of a *private* region this node's own. It is most likely a thread's heap, and the rest come whole.
+//! - Scans find the items of a *table* all over it. Batch after batch of a lone thread names its pages, which are still not worth having.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize};
@@ -21,6 +22,8 @@ const PRIVACY_PER_OWN_PAGE: u8 = 16;
 const PRIVACY_PER_RECALL: u8 = 4;
 const PRIVATE: u8 = 48;
 const MOST_PRIVACY: u8 = 64;
+/// A region is a table while so many of its items count as found. Those counts are halved every second too.
+const LEAST_ITEMS: u8 = 16;
 
 #[derive(Default)]
 pub(crate) struct Regions {
@@ -34,6 +37,7 @@ pub(crate) struct Regions {
 struct Region {
     writes: AtomicU8,
     privacy: AtomicU8,
+    items: AtomicU8,
     /// Whether a line has been fetched in this second.
     is_used: AtomicBool,
 }
@@ -53,6 +57,16 @@ impl Regions {
         if !region.is_used.load(Relaxed) {
             region.is_used.store(true, Relaxed);
         }
+    }
+
+    pub fn handle_item(&self, page: PageNumber) {
+        let Some(region) = self.of(page) else { return };
+        adjust(&region.items, |items| items.saturating_add(1));
+        adjust(&region.privacy, |privacy| privacy.saturating_sub(PRIVACY_PER_RECALL));
+    }
+
+    pub fn is_table(&self, page: PageNumber) -> bool {
+        self.of(page).is_some_and(|region| region.items.load(Relaxed) >= LEAST_ITEMS)
     }
 
     pub fn handle_own(&self, page: PageNumber) {
@@ -96,6 +110,7 @@ impl Region {
     /// A second has passed. Says whether the region was used in it.
     fn age(&self) -> bool {
         adjust(&self.writes, |writes| writes / 2);
+        adjust(&self.items, |items| items / 2);
         self.is_used.load(Relaxed) && self.is_used.swap(false, Relaxed)
     }
 }

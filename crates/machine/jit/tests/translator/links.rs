@@ -52,11 +52,21 @@ struct Seeker {
     passes: Planned,
     waits: u64,
     lines: u64,
+    /// One window in so many never comes.
+    windows_per_loss: u64,
+    windows: u64,
 }
 
 impl Seeker {
     fn new() -> Self {
-        Self { links: Links::default(), passes: Planned::new(), waits: 0, lines: 0 }
+        Self {
+            links: Links::default(),
+            passes: Planned::new(),
+            waits: 0,
+            lines: 0,
+            windows_per_loss: u64::MAX,
+            windows: 0,
+        }
     }
 
     /// Runs until the program sets `s5`, and returns the waits and the lines meanwhile.
@@ -92,6 +102,10 @@ impl Seeker {
         let company = self.links.handle_miss(hart, tlb, &mut Watched(ram), page);
         let mut wanted = if let Company::Window(wanted) = company {
             self.sweep(ram);
+            self.windows += 1;
+            if self.windows.is_multiple_of(self.windows_per_loss) {
+                return;
+            }
             wanted
         } else if let Some(limits) = self.passes.planner.handle_miss(hart, ram.cache()) {
             let (found, _) = self.passes.pass((translator, hart, tlb, ram), limits, self.links.border());
@@ -146,6 +160,38 @@ fn arrays_of_chains_come_in_batches_wherever_the_array_and_the_link_are() {
         assert_eq!(sum, CHAIN_ITEMS * HEADS);
         assert!(25 * waits < sum && 2 * lines < 5 * sum, "{waits} waits and {lines} lines for {sum} items");
     }
+}
+
+/// A cut undoes the chunk that waits for a window.
+#[test]
+fn a_window_that_is_lost_is_asked_for_again() {
+    let end = FAR_HEADS + 8 * HEADS;
+    let source = format!(
+        "li s1, {FAR_HEADS}; li s4, {end}; 1: ld a0, (s1); 2: ld t0, 32(a0); bnez t0, 3f; ecall
+         3: ld a0, (a0); li t0, 20; 4: addi t0, t0, -1; bnez t0, 4b; bnez a0, 2b
+         addi s1, s1, 8; bne s1, s4, 1b; 9: li s5, 1; j 9b"
+    );
+    let mut seeker = Seeker { windows_per_loss: 2, ..Seeker::new() };
+    let (waits, _) = seeker.run(&mut table(&source, 0));
+    assert!(
+        seeker.windows > 4 && 25 * waits < CHAIN_ITEMS * HEADS,
+        "{waits} waits, {} windows",
+        seeker.windows
+    );
+}
+
+/// One instruction reads each item twice, as `memcpy` would, and the link is read only afterwards.
+#[test]
+fn a_link_is_learned_though_the_item_is_first_read_by_shared_code() {
+    let (sum, waits, _) = visit(
+        NEAR,
+        0,
+        "2: addi a1, a0, 16; li a2, 2
+         3: ld t0, (a1); bnez t0, 5f; ecall; 5: addi a1, a1, 32; addi a2, a2, -1; bnez a2, 3b
+            add s3, s3, t0; ld a0, (a0); li t0, 20; 4: addi t0, t0, -1; bnez t0, 4b; bnez a0, 2b",
+    );
+    assert_eq!(sum, CHAIN_ITEMS * HEADS);
+    assert!(25 * waits < sum, "{waits} waits for {sum} items");
 }
 
 #[test]

@@ -110,6 +110,11 @@ impl NearUndo {
         self.0.iter().find(|it| it.0 == page).map(|it| it.2)
     }
 
+    /// In the order in which they were first written.
+    pub fn pages(&self) -> impl ExactSizeIterator<Item = PageNumber> {
+        self.0.iter().map(|it| it.0)
+    }
+
     pub fn is_full(&self) -> bool {
         self.0.len() == Self::MOST_PAGES
     }

@@ -182,7 +182,10 @@ impl Run<'_> {
             Some((line, words)) if self.bus.lines.cache().way_of(line).is_some() => {
                 self.handle_troubled(line, words, access)
             }
-            _ if self.bus.is_refused => Some(Need::Commit(Sequel::Hart)),
+            _ if self.bus.is_refused => {
+                self.rent_scattered_pages();
+                Some(Need::Commit(Sequel::Hart))
+            }
             Some((line, _)) if self.is_far(line, access) => self.handle_far_miss(line, access),
             Some((line, _)) if !self.bus.lines.drop_page(page) => {
                 // Or else the next chunk would use one of its lines again first, and the page would never come.

@@ -120,12 +120,17 @@ impl Links {
         bus: &mut impl Bus,
         page: PageNumber,
     ) -> Company {
+        if let Some(scan) = self.scan.as_mut().filter(|_| self.is_scanning) {
+            scan.handle_interruption();
+        }
         self.abandon();
         let Some(address) = tlb.address_in(hart, page) else { return Company::Unknown };
         let site = self.shapes.site_at(hart.pc).filter(|&site| self.shapes.of(site).is_known());
         let item = site.map(|site| Item { address, site, odds: 1.0 });
         let moves_on =
             self.scan.as_mut().zip(bus.lines()).is_some_and(|(scan, cache)| scan.handle_miss(address, cache));
+        let moves_on = moves_on
+            || site.is_some_and(|site| self.handle_stray(hart, tlb, bus, Item { address, site, odds: 1.0 }));
         if !moves_on && item.is_none() {
             return Company::Unknown;
         }
@@ -172,10 +177,12 @@ impl Links {
     /// Returns the items that those links lead to.
     pub fn follow(&mut self, hart: &Hart, tlb: &mut Tlb, bus: &mut impl Bus) -> Vec<Want> {
         let come = mem::take(&mut self.awaited);
-        self.find(hart, tlb, bus, false, |finder| finder.ready = come)
+        let wanted = self.find(hart, tlb, bus, false, |finder| finder.ready = come);
+        self.is_scanning &= !wanted.is_empty();
+        wanted
     }
 
-    /// What was last wanted will not come.
+    /// No more links are to be followed. A window counts as interrupted if a miss comes before this, and before its last link.
     pub fn abandon(&mut self) {
         self.awaited.clear();
         self.is_scanning = false;
@@ -184,6 +191,17 @@ impl Links {
     /// The cache is about to drop the lines that nothing has foreseen.
     pub fn handle_sweep(&mut self, cache: &LineCache) {
         self.scan.iter_mut().for_each(|scan| scan.handle_sweep(cache));
+    }
+
+    /// The real hart lacks an item that is not at the border. Says whether the scan should move on all the same.
+    fn handle_stray(&mut self, hart: &Hart, tlb: &mut Tlb, bus: &mut impl Bus, item: Item) -> bool {
+        let Some(scan) = &mut self.scan else { return false };
+        let mut linked = self.shapes.of(scan.target()).links().map(|link| link.target.site);
+        (scan.target() == item.site || linked.any(|site| site == item.site)) && scan.count_stray() && {
+            let mut has_found = false;
+            speculate(hart, tlb, bus, |mmu| has_found = scan.look_for_hart(mmu, item.address));
+            has_found
+        }
     }
 
     fn find(
@@ -199,6 +217,10 @@ impl Links {
         let wanted = speculate(hart, tlb, bus, |mmu| {
             let mut finder = Finder { mmu, shapes, awaited, ready: Vec::new(), room, latest: [None; _] };
             begin(&mut finder);
+            if let Some(scan) = scan.as_mut().filter(|scan| *is_scanning && scan.border().is_empty()) {
+                // The entries beyond the window may have come only now.
+                scan.find_border(&mut finder);
+            }
             *is_scanning |= moves_on && scan.as_mut().is_some_and(|scan| scan.move_on(&mut finder));
             while let Some(item) = finder.ready.pop() {
                 finder.read_links(item);

@@ -121,7 +121,12 @@ impl Trace {
     /// Learns from a trace that has ended. `has_pointer` says whether the word at an address holds one now.
     pub fn teach(&mut self, shapes: &mut Shapes, mut has_pointer: impl FnMut(u64) -> bool) -> Lesson {
         let steps = std::mem::take(&mut self.accesses);
-        let targets = Vec::from_iter((0..steps.len()).map(|position| target_of(&steps[position..], shapes)));
+        let (mut targets, mut is_led_to) = (vec![None; steps.len()], vec![false; steps.len()]);
+        for position in 0..steps.len() {
+            if let Some((distance, target)) = target_of(&steps[position..], shapes) {
+                (targets[position], is_led_to[position + distance]) = (Some(target), true);
+            }
+        }
         let (mut seen, mut visit, mut has_new_link) = (FxHashSet::default(), Visit::default(), false);
         // The last few have had no time to show anything.
         for (position, first) in steps[..steps.len().saturating_sub(REACH_ACCESSES / 4)].iter().enumerate() {
@@ -132,11 +137,16 @@ impl Trace {
             let Some(site) = is_visit.then(|| shapes.add(first.pc)).flatten() else { continue };
             visit.clear();
             visit.handle_use(0, targets[position]);
-            // The visit lasts until the site comes to another item.
+            // The visit lasts until the site comes to another item. If pointers lead it to those, the rest may be any work of
+            // a function such as `memcpy`.
             let mut last = first;
-            for (step, &target) in steps.iter().zip(&targets).skip(position + 1) {
+            for (later, (step, &target)) in steps.iter().zip(&targets).enumerate().skip(position + 1) {
                 let target = target.filter(|_| step.pc != first.pc);
-                if step.pc == first.pc && !std::mem::replace(&mut last, step).loops_to(step) {
+                let mut is_other_item = || match is_led_to[position] {
+                    true => is_led_to[later],
+                    false => !std::mem::replace(&mut last, step).loops_to(step),
+                };
+                if step.pc == first.pc && is_other_item() {
                     break;
                 }
                 Visit::word_of(first.address, step.address).inspect(|&word| visit.handle_use(word, target));
@@ -184,12 +194,13 @@ impl Array {
     }
 }
 
-/// Where the program has followed the value of the first of these steps to a far item, if it has.
-fn target_of(steps: &[Step], shapes: &mut Shapes) -> Option<Target> {
+/// After how many steps the program has followed the value of the first to a far item, and where, if it has.
+fn target_of(steps: &[Step], shapes: &mut Shapes) -> Option<(usize, Target)> {
     let (Step { value: pointer, .. }, later) = steps.split_first().filter(|(first, _)| first.value != 0)?;
-    let is_within = |step: &&Step| step.address.wrapping_sub(*pointer) < MOST_OFFSET_BYTES;
-    let first_use = later.iter().take(REACH_ACCESSES).find(is_within).filter(|step| step.is_far)?;
-    Some(Target { site: shapes.add(first_use.pc)?, offset: first_use.address.wrapping_sub(*pointer) as u8 })
+    let is_within = |step: &Step| step.address.wrapping_sub(*pointer) < MOST_OFFSET_BYTES;
+    let position = later.iter().take(REACH_ACCESSES).position(is_within).filter(|&it| later[it].is_far)?;
+    let Step { pc, address, .. } = later[position];
+    Some((position + 1, Target { site: shapes.add(pc)?, offset: address.wrapping_sub(*pointer) as u8 }))
 }
 
 fn greatest_common_divisor(a: u64, b: u64) -> u64 {

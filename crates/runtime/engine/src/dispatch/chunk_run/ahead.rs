@@ -19,6 +19,10 @@ use crate::dispatch::prefetch;
 const LINES_AFTER_END: usize = 3;
 /// A batch takes a round trip, as a miss does, so links must lead to so many lines.
 const LEAST_LINKED_LINES: usize = 2;
+/// Copying a page for a chunk's undo takes longer than so many instructions on lines.
+const SCATTERED_PAGE_INSTRUCTIONS: u64 = 128;
+/// A stack and the like are among the first so many pages that a chunk writes.
+const HOT_PAGES: usize = 16;
 
 type Lines = Vec<(LineNumber, Access)>;
 
@@ -40,13 +44,19 @@ impl Run<'_> {
                 next.map(|next| (next, Access::Read)).into_iter().collect()
             }
         };
+        let run = self.lines_of_run(line);
         let cost = cost.filter(|_| !self.chunk.is_ending && self.chunk.claims.is_empty());
         if let Some(limits) =
             cost.and_then(|_| self.planner.handle_miss(&self.chunk.hart, self.bus.lines.cache()))
         {
             self.runahead.start_within(&self.chunk.hart, limits, self.links.border(), *self.end_of_trail);
-            return self.run_ahead(missed);
+            let mut need = self.run_ahead(missed);
+            if let Need::Lines(lines) = &mut need {
+                lines.splice(..0, run);
+            }
+            return need;
         }
+        lines.extend(run);
         // The last gets a way for sure.
         lines.push(missed);
         Need::Lines(lines)
@@ -82,8 +92,8 @@ impl Run<'_> {
             if lines.len() >= LEAST_LINKED_LINES {
                 return Some(Need::Lines(lines));
             }
-            self.links.abandon();
         }
+        self.links.abandon();
         None
     }
 
@@ -99,9 +109,31 @@ impl Run<'_> {
 
     fn fetch_window(&mut self, wanted: &[Want], missed: (LineNumber, Access)) -> Need {
         (*self.end_of_trail, self.chunk.stage) = (None, Stage::Fetching { is_deep: true });
+        self.bus.guest.node.policy.grains.on_items(wanted.iter().filter_map(Want::line));
         let mut lines = self.far_lines(wanted);
         lines.push(missed);
         Need::Trail(lines)
+    }
+
+    /// The chunk must end. If it has no room for more near pages, and has written only a word or two in each, those are a table's.
+    pub(super) fn rent_scattered_pages(&mut self) {
+        let (undo, grains) = (&self.bus.undo, &self.bus.guest.node.policy.grains);
+        if undo.is_full()
+            && self.chunk.instructions() < SCATTERED_PAGE_INSTRUCTIONS * undo.pages().len() as u64
+        {
+            undo.pages().skip(HOT_PAGES).for_each(|page| grains.on_scattered_write(page));
+        }
+    }
+
+    /// Those that should come with a miss, if it is one of several that follow each other upwards.
+    fn lines_of_run(&mut self, missed: LineNumber) -> Lines {
+        if !self.bus.guest.node.policy.uses(Heuristic::StridePrefetch) {
+            return Lines::new();
+        }
+        let absent =
+            self.bus.streams.handle_miss(missed).filter(|&line| !self.bus.lines.cache().foresee(line));
+        let rented = absent.filter(|line| prefetch::is_rented(self.bus.guest, line.page()));
+        rented.map(|line| (line, Access::Read)).collect()
     }
 
     /// Pages that should come whole are prefetched.
