@@ -202,6 +202,7 @@ impl Cluster {
         assert_eq!((point, lost, origins.len()), (self.last_commit(), None, HOLDER + 1));
         for (index, origin) in origins {
             let mut replay = Replay::new(id(index), origin, SHARDS, &pool());
+            replay.use_threads(2);
             while let Some(link) = replay.next_segment() {
                 replay.handle_segment(&folders[index][&link.segment][..]).unwrap();
             }
@@ -236,6 +237,16 @@ fn replay_equals_ram_at_every_commit_of_many_laps() {
         }
         let firsts = Vec::from_iter(cluster.nodes.iter().map(|node| node.folder.keys().next().unwrap().0));
         assert!(firsts.iter().all(|&first| first > 20), "too few laps have been freed: {firsts:?}");
+    }
+}
+
+#[test]
+fn batches_that_are_large_enough_for_threads_are_replayed_alike() {
+    let mut cluster = Cluster::new(0);
+    for _ in 0..20 {
+        (0..1000).for_each(|_| cluster.write(cluster.committed.next()));
+        cluster.run_epoch();
+        cluster.check_replays();
     }
 }
 

@@ -4,7 +4,7 @@
 
 use std::error::Error;
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -54,15 +54,18 @@ fn measure(name: &str, folder: &Path, writes_per_epoch: usize, write: Store) -> 
 
     let run = fs::read_dir(folder.join("disks"))?.next().ok_or("there is no log")??.path();
     fs::read_dir(run)?.try_for_each(|entry| drop_from_cache(&entry?.path()))?;
-    let replaying = time(|| {
+    let replay_on = |threads| {
         let files = RedoFiles::of(folder, RUN)?;
         let origin = files.survey(|| ())?.origin(Point { view: view.id, epoch: Epoch(EPOCHS) });
         let mut replay = Replay::new(ME, origin.ok_or("the last commit is lost")?, SHARDS, &pool()?);
+        replay.use_threads(threads);
         while let Some(link) = replay.next_segment() {
             replay.handle_segment(files.read(link.segment, || ())?)?;
         }
         Ok(replay)
-    })?;
+    };
+    let threads = std::thread::available_parallelism()?.get();
+    let (alone, replaying) = (time(|| replay_on(1))?, time(|| replay_on(threads))?);
 
     let (plain, block) = (folder.join("plain"), vec![1; 1 << 20]);
     let writing = time(|| {
@@ -71,11 +74,13 @@ fn measure(name: &str, folder: &Path, writes_per_epoch: usize, write: Store) -> 
         Ok(file.sync_all()?)
     })?;
     drop_from_cache(&plain)?;
-    let reading = time(|| Ok(io::copy(&mut File::open(&plain)?, &mut io::sink())?))?;
-    let [appending, writing, replaying, reading] =
-        [appending, writing, replaying, reading].map(|took| bytes as f64 / took.as_secs_f64() / 1e6);
+    let reading = time(|| {
+        Ok(io::copy(&mut BufReader::with_capacity(block.len(), File::open(&plain)?), &mut io::sink())?)
+    })?;
+    let [appending, writing, alone, replaying, reading] =
+        [appending, writing, alone, replaying, reading].map(|took| bytes as f64 / took.as_secs_f64() / 1e6);
     println!(
-        "{name}, {} MB: appended at {appending:.0} MB/s (plain {writing:.0}), replayed at {replaying:.0} (plain {reading:.0})",
+        "{name}, {} MB: appended at {appending:.0} MB/s (plain {writing:.0}), replayed at {alone:.0} on one thread and {replaying:.0} on {threads} (plain {reading:.0})",
         bytes / 1_000_000
     );
     Ok(())

@@ -28,6 +28,7 @@ pub(crate) fn replay(
     loading::check_this_server(node, &view, 0)?;
     let files = RedoFiles::of(&folder, *run)?;
     let mut replaying = Replaying::new(node.me.id, guest::pool(&node.me, &folder)?, &view, origin.clone());
+    replaying.use_threads(spanvm_capacity::cores());
     let began = Instant::now();
     while let Some(link) = replaying.next_segment() {
         let bytes = files.read(link.segment, &mut progress).map_err(ResumeError::Share)?;

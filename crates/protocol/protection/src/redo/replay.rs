@@ -4,19 +4,23 @@
 //! their pages. So a row is nonsense until the sweep has passed it, and right from then on, however often it is swept.
 //!
 //! A slab is replayed as a mirror of itself, and deltas are taken as any parity's holder takes them. So nothing here knows their kinds.
-//! A replay changes no segment, and may be cut short at any time.
+//! A replay changes no segment, and may be cut short at any time. Shards share nothing, so threads may apply one batch while the next is read.
 
 use std::collections::BTreeMap;
 use std::io::{self, Read};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
+use std::thread;
 
 use spanvm_memory::Pool;
 use spanvm_planted::planted;
-use spanvm_units::{Code, NodeId, Parity, SlabId, StripeId, View};
+use spanvm_units::{Code, NodeId, PageNumber, Parity, SlabId, StripeId, View};
 
 use super::sweep::{inherited, wanted};
-use super::{Decoder, Link, Origin, Record};
-use crate::{Holding, HomeStore, Shard, Violation};
+use super::{Decoder, Link, Origin, Point, Record, Rows};
+use crate::{Holding, HomeStore, Message, Shard, Violation};
+
+/// Less is not worth starting a thread for.
+const BYTES_PER_THREAD: usize = 256 << 10;
 
 /// A log that is being replayed.
 #[derive(Debug)]
@@ -29,6 +33,23 @@ pub struct Replay {
     view: Option<Arc<View>>,
     columns: BTreeMap<Holding, StripeId>,
     state: Vec<Vec<u8>>,
+    /// What each store has yet to take of the last batch.
+    steps: Vec<Vec<Step>>,
+    step_bytes: usize,
+    most_helpers: usize,
+}
+
+#[derive(Debug)]
+enum Step {
+    Rows(StripeId, Rows),
+    Deltas(PageNumber, Message),
+}
+
+struct Batch {
+    /// Those that have begun since the commit before.
+    views: Vec<Arc<View>>,
+    records: Vec<Record>,
+    point: Point,
 }
 
 /// What a replay has yielded.
@@ -60,7 +81,14 @@ impl Replay {
         let store =
             |number| HomeStore::new(me, origin.view.shape, Shard { number, count: shards }, pool.clone());
         let stores = (0..shards).map(store).collect();
-        Self { origin, segments: 0, stores, view: None, columns: BTreeMap::new(), state: Vec::new() }
+        let (segments, view, columns, state, step_bytes, most_helpers) = Default::default();
+        let steps = (0..shards).map(|_| Vec::new()).collect();
+        Self { origin, segments, stores, view, columns, state, steps, step_bytes, most_helpers }
+    }
+
+    /// Lets it use so many threads, and not only its caller's.
+    pub fn use_threads(&mut self, threads: usize) {
+        self.most_helpers = threads.min(self.stores.len()).saturating_sub(1);
     }
 
     /// The segment that it needs next, unless it has had all.
@@ -68,31 +96,27 @@ impl Replay {
         self.origin.links.get(self.segments).copied()
     }
 
-    /// Replays that segment.
+    /// Replays that segment. Its last batch may be left for the next call.
     pub fn handle_segment(&mut self, bytes: impl Read) -> Result<(), ReplayError> {
         let link = self.next_segment().expect("a segment is needed");
-        let (mut records, mut batch) = (Decoder::new(bytes), Vec::new());
-        let node = match records.read()? {
+        let mut records = Decoder::new(bytes);
+        let (node, mut first_view) = match records.read()? {
             Some(Record::Header(header)) if header.segment == link.segment => {
-                self.enter_view(header.view, header.node);
-                header.node
+                (header.node, Some(header.view))
             }
             _ => return Err(ReplayError::CutShort(link)),
         };
         loop {
-            match records.read()?.ok_or(ReplayError::CutShort(link))? {
-                Record::View(view) => {
-                    batch.retain(|_| planted("replayed-void-batch"));
-                    self.enter_view(view, node);
+            let batch =
+                self.apply_while(|| Batch::read(&mut records))??.ok_or(ReplayError::CutShort(link))?;
+            first_view.take().into_iter().chain(batch.views).for_each(|view| self.enter_view(view, node));
+            self.deal_out(batch.records)?;
+            if batch.point == link.point {
+                self.segments += 1;
+                if self.next_segment().is_none() {
+                    self.apply_while(|| ())?;
                 }
-                Record::Commit(commit) => {
-                    self.apply(std::mem::take(&mut batch))?;
-                    if commit.point == link.point {
-                        self.segments += 1;
-                        return Ok(());
-                    }
-                }
-                record => batch.push(record),
+                return Ok(());
             }
         }
     }
@@ -126,30 +150,75 @@ impl Replay {
         (self.view, self.columns) = (Some(view), names);
     }
 
-    fn apply(&mut self, mut batch: Vec<Record>) -> Result<(), Violation> {
+    fn deal_out(&mut self, mut records: Vec<Record>) -> Result<(), Violation> {
         // A shard may have received deltas before it was swept.
         if !planted("rows-after-deltas") {
-            batch.sort_by_key(|record| !matches!(record, Record::Rows(_)));
+            records.sort_by_key(|record| !matches!(record, Record::Rows(_)));
         }
         self.state.clear();
-        for record in batch {
-            match record {
+        for record in records {
+            let bytes = record.bytes();
+            let (shard, step) = match record {
                 Record::Rows(rows) => {
                     let name = *self.columns.get(&rows.holding).ok_or(Violation::MisplacedPiece)?;
-                    let store = self.stores.get_mut(rows.shard as usize).ok_or(Violation::MisplacedPiece)?;
-                    store.replay_rows(name, &rows)?;
+                    (rows.shard as usize, Step::Rows(name, rows))
                 }
                 Record::Deltas(page, deltas) => {
-                    let shard = Shard::number_of(page, self.stores.len() as u32);
-                    self.stores[shard].replay_deltas(page, deltas)?;
+                    (Shard::number_of(page, self.stores.len() as u32), Step::Deltas(page, deltas))
                 }
-                Record::State(part) => self.state.push(part),
+                Record::State(part) => {
+                    self.state.push(part);
+                    continue;
+                }
                 Record::Header(_) | Record::View(_) | Record::Commit(_) => {
                     return Err(Violation::MisplacedPiece);
                 }
-            }
+            };
+            self.steps.get_mut(shard).ok_or(Violation::MisplacedPiece)?.push(step);
+            self.step_bytes += bytes;
         }
         Ok(())
+    }
+
+    /// Takes the steps that have been dealt out. Other threads begin on them while this one does something else.
+    fn apply_while<R>(&mut self, meanwhile: impl FnOnce() -> R) -> Result<R, Violation> {
+        let helpers = (std::mem::take(&mut self.step_bytes) / BYTES_PER_THREAD).min(self.most_helpers);
+        let shards = Mutex::new(self.stores.iter_mut().zip(&mut self.steps));
+        let next_shard = || shards.lock().expect("a panic ends the process").next();
+        let apply = || {
+            std::iter::from_fn(next_shard).try_for_each(|(store, steps)| {
+                steps.drain(..).try_for_each(|step| match step {
+                    Step::Rows(name, rows) => store.replay_rows(name, &rows),
+                    Step::Deltas(page, deltas) => store.replay_deltas(page, deltas),
+                })
+            })
+        };
+        thread::scope(|scope| {
+            // If the host refuses a thread, the others do its part.
+            let spawn = |_| thread::Builder::new().spawn_scoped(scope, apply).ok();
+            let (helpers, result) = (Vec::from_iter((0..helpers).filter_map(spawn)), meanwhile());
+            apply()?;
+            helpers.into_iter().try_for_each(|helper| helper.join().expect("a panic ends the process"))?;
+            Ok(result)
+        })
+    }
+}
+
+impl Batch {
+    /// The next one that has committed, unless the segment ends first.
+    fn read(segment: &mut Decoder<impl Read>) -> io::Result<Option<Self>> {
+        let (mut views, mut records) = (Vec::new(), Vec::new());
+        while let Some(record) = segment.read()? {
+            match record {
+                Record::View(view) => {
+                    records.retain(|_| planted("replayed-void-batch"));
+                    views.push(view);
+                }
+                Record::Commit(commit) => return Ok(Some(Self { views, records, point: commit.point })),
+                record => records.push(record),
+            }
+        }
+        Ok(None)
     }
 }
 

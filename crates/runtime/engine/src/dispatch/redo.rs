@@ -82,6 +82,11 @@ impl Replaying {
         Self { replay: LastingMemory::begin_replay(me, &pool, held, origin), pool }
     }
 
+    /// Lets it use so many threads.
+    pub fn use_threads(&mut self, threads: usize) {
+        self.replay.use_threads(threads);
+    }
+
     /// The segment that it needs next, unless it has had all.
     pub fn next_segment(&self) -> Option<Link> {
         self.replay.next_segment()
