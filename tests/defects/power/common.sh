@@ -1,20 +1,20 @@
-# A job whose every line depends on all of its input, its memory and its synced disk so far. `expected LINES` is what it must print.
+# A job that adds up readings of its clock, and prints and stores the sums. Work that is done again gives other ones, so it shows.
 # shellcheck disable=SC2016,SC2034,SC2154
 . "$(dirname "$0")/../common.sh"
-job='cat /usr/bin/bash >/dev/shm/ballast; (while cp /dev/shm/ballast /dev/shm/copy; do :; done) &
+job='cat /usr/bin/bash >/dev/shm/ballast; (while tail -c +$RANDOM /dev/shm/ballast >/dev/shm/copy; do :; done) &
     sum=0
     while read -r n; do
-        [ $((n % 10)) != 0 ] || printf "%-4095s\n" $n | dd of=/dev/vdb bs=4k seek=$((n / 10)) iflag=fullblock oflag=direct status=none
-        echo $n $((sum += n))
+        ((sum += draw = 1${EPOCHREALTIME#*.}))
+        ((n % 10)) || printf "%-4095s\n" $sum | dd of=/dev/vdb bs=4k seek=$((n / 10)) iflag=fullblock oflag=direct status=none
+        echo $n $draw $sum
     done
     kill $!; cmp /usr/bin/bash /dev/shm/ballast && dd if=/dev/vdb bs=4k skip=1 iflag=direct status=none | tr -d " \0"'
-expected() { seq "$1" | awk '{ print $1, sum += $1 }'; seq 10 10 "$1"; }
 lines() { [ "$(wc -l <log)" -ge "$1" ]; }
 # begin LINES FLAG…: starts the job, with $client for its client.
 begin() {
     seq "$1" >input; shift
     truncate -s 4M disk; : >log
-    "$spanvm" run --durable always --state s --cpus 2 --memory 128M --disk disk "$@" -- sh -c "$job" <input >>log 2>>notices &
+    "$spanvm" run --durable always --state s --cpus 2 --memory 128M --disk disk "$@" -- bash -c "$job" <input >>log 2>>notices &
     client=$!
 }
 resume() { "$spanvm" resume --state s "$@" <input >>log 2>>notices & client=$!; }
@@ -23,7 +23,9 @@ node_pids() { "$spanvm" status --state s --json | python3 -c "import json, sys; 
 is_saved() { wait $client; [ $? = 75 ] || fail "the client gave the guest up: $(cat notices)"; }
 ends_right() {
     wait $client || fail "the job ended with $?: $(cat notices)"
-    expected "$(wc -l <input)" | cmp - log && cmp <(seq 10 10 "$(wc -l <input)") <(tr -d ' \0' <disk) || { cat notices; exit 3; }
+    head -n "$(wc -l <input)" log | awk '{ printf "%d %d %.0f\n", NR, $2, sum += $2 }' >sums
+    awk '$1 % 10 == 0 { print $3 }' sums >stored
+    cat sums stored | cmp - log && tr -d ' \0' <disk | cmp - stored || { cat notices; exit 3; }
     ! find . -name 'redo-*' | grep . || fail "logs are left"
 }
 
@@ -44,11 +46,11 @@ switch_on() {
     for i; do until (: <>"/dev/tcp/$net.$i/7100") 2>/dev/null; do sleep .02; done; done
 }
 # EXT4_IOC_SHUTDOWN, without a flush: every later write and sync fails.
-break_disk() { for i; do python3 -SIc "import fcntl, os; fcntl.ioctl(os.open('d$i', os.O_RDONLY), 0x8004587D, b'\2\0\0\0')" || exit 2; done; }
+break_disk() { python3 -SIc "
+import fcntl, os, sys
+for i in sys.argv[1:]: fcntl.ioctl(os.open('d' + i, os.O_RDONLY), 0x8004587D, b'\2\0\0\0')" "$@" || exit 2; }
 cut_power() {
-    down "$@"; break_disk "$@"
+    for i; do kill -STOP "${pids[$i]}"; done 2>/dev/null
+    break_disk "$@"; down "$@"
     for i; do umount "d$i" && mount_disk "$i" || exit 2; done
 }
-node_with() { "$spanvm" status --state s --json | python3 -c "
-import json, sys
-print(*[it['address'].split(':')[0].split('.')[-1] for it in json.load(sys.stdin)['nodes'] if '$1' in it['roles']])"; }
