@@ -3,8 +3,8 @@
 **Problem.** An assembly runs for a week and lives only in RAM, so a power cut of the whole rack loses it. A snapshot now and then would not do: going back to one
 takes back output and confirmed disk writes, and a threaded job prints other bytes the second time.
 
-**State.** The log, its replay and the durable mark run in the production engine under the simulator. `disk/src/redo.rs` has its files. No real node keeps a log yet, since `Host::redo_log` gives none.
-[What is left](#what-the-next-steps-need) is at the end. `protection/src/redo/mod.rs` has the words that are used here.
+**State.** Real nodes keep the log with `run --durable always`, and `resume` goes on from it. The flag is hidden, and off. [What is left](#what-is-left) says why.
+`protection/src/redo/mod.rs` has the words that are used here, and [the next entry](redo-log-on-nodes.md) has the writer, bad disks, the replicas and the client.
 
 ## Choices
 
@@ -27,14 +27,14 @@ Only the last option of each row was built, unless it says otherwise. The others
 - **A folder that never synced looks missing.** A joiner, or a node that has just resumed, may be a member of a commit that only others have on disk. It then counts as the one missing folder, and a second is refused.
   A missing folder could also know of a view whose number the resume uses again. So a view's first commit waits until every member has synced the view.
 - **Syncing the guest's disks with the log is not enough.** A guest resumes from the newest commit that all logs happen to have, which may never have been synced. If that commit has seen a write complete,
-  the write must be durable. So with a log, writes must complete only after their sync. The simulator's disk assumes that, and the real replicas do not do it yet.
+  the write must be durable. So with a log, writes must complete only after their sync. They all do, with or without a log.
 - **The least of the members' last syncs is no mark.** A log that lacks a slab begins its restore points late, so each member reports a span.
 - **Replicas change within a view.** The simulator's first 880 runs had 14 failures, all of one kind: a recovery without one folder was refused, since the held view did not know that another replica had been sealed. The folders' own seals must say that.
 - **A guest that resumes in mid-repair could reuse a stripe's number,** since a new planner looked only at whole stripes.
 
 ## How it is checked
 
-`spanvm-sim --faults power`, `power-and-all` and `suspensions`, best with `--work exchanging`, whose guest reads input and reads its disk writes back. Folders drop, tear and reorder what was not synced, and bring
+`spanvm-sim --faults power`, `power-and-all`, `power-and-bad-logs` and `suspensions`, best with `--work exchanging`, whose guest reads input and reads its disk writes back. Folders drop, tear and reorder what was not synced, and bring
 removed segments back. A cut is at one instant, within a few messages, or over six seconds, in which the rest fail over. One resume in four is cut again, with only some nodes started.
 At random moments, and after each view, a *probe* cuts copies of the folders. It recovers from all and from all but each, and compares every slab and parity of every replay with the judge of memory.
 
@@ -44,6 +44,8 @@ The simulator's columns have one row in a shard, so `protection/tests/redo.rs` t
 |---|---|
 | `unsynced-output`, `undurable-view` | Output or confirmed input that a resumed guest lacks. |
 | `sync-covers-later-writes`, `early-free`, `older-commit`, `unnamed-folder` | A recovery that fails, or lies behind the mark. |
+| `spared-in-repair`, `spared-log-decides`, `dropped-log-freed`, `restore-point-beside-late-log` | The same, beside disks that hang or fail. |
+| `unconfirmed-input` | A view that asks for confirmed input again. |
 | `mark-without-rows` | A restore point whose rows are only in Q. |
 | `swept-uncommitted`, `rows-after-deltas`, `half-summed-row`, `replayed-void-batch` | A replayed page that differs from RAM. |
 
@@ -57,22 +59,24 @@ The plain write syncs once. Reads begin with the files out of this host's cache,
 | Whole pages, 555 MB | 1,147, 1,160, 1,392 | 2,335, 1,516, 1,512 | 530, 750, 486 | 633, 617, 909 |
 | Random words, 245 MB | 1,141, 1,144, 895 | 1,677, 1,517, 1,799 | 138, 295, 183 | 2,865, 3,407, 3,347 |
 
-So appending has 49 to 92% of the plain speed. **The replay is far from half of a fast disk's,** since one thread does it all, and a random word waits for RAM. Shards are independent, so a batch
-could be divided among threads, while another reads the next. The cost to a whole job has not been measured.
+So appending had 49 to 92% of the plain speed, and the replay on one thread was far from half of a fast disk's. [Later figures](redo-log-on-nodes.md#speed) are with threads.
 
 A survey first read every segment, which alone would have held a resume to half of the disk's speed. It now reads only the headers of what lies before a recorded mark.
 
-## What the next steps need
+## What is left
 
-1. **The node.** It makes a `RedoLog`, and one thread gives what `poll_io` yields to a `RedoAppender`. Nothing wakes that thread yet. The queue is bounded by `Tuning::backlog_bytes` and one epoch, but is not counted against the node's memory.
-2. **Disks.** Writes must complete only once synced. `Recovery::held` has the replicas with which its view began, so the client must correct them from the seals.
-3. **Input.** A new view confirms no input until its first mark, so `Mark::input` goes back to zero meanwhile. The node must not pass that on to a client.
-4. **Staleness.** A log that is damaged after its last recorded mark looks like a torn tail, and so can take one mark back unnoticed. So can folders that are all put back. `Recovery::choose` takes a mark from elsewhere for that,
-   so the client should record the marks that it has seen. A resume from logs also still asks for the snapshot to be spent, which a log does not need.
-5. **Bad disks.** A slow one slows commits. A hung one holds output and the next view's first commit for ever: nothing gives a log up yet. That needs an entry in the Raft log, synced by the others before more output leaves.
-6. **While a lost node's slabs are rebuilt,** its folder is the one that may be missing. Spare parities of degraded stripes are not logged.
+The first two keep the flag hidden.
+
+1. **The log's format is the wire's.** It holds views and deltas as they travel, so a build with another protocol refuses it and leaves it as it is. That includes a durable guest that was suspended.
+   It needs a stored form, as a share's manifest has, and a fixture in `tests/formats`.
+2. **`make promises` has no such cuts.** `tests/defects/power/random-cuts` is the author's own check.
+3. **A client that is still waiting exits with 75,** and says that the guest is suspended. It should resume by itself once enough nodes are back.
+4. **There is no `--durable auto`.** With two bad logs it would have to let output go on, which needs two folders to say durably that the logs are spent.
+5. **Damage to a log's last synced batch** looks like a torn tail, and can take one mark back. The client's note catches that for all that it has passed on, but not for a change to the guest's disks that it has yet to hear of.
+6. **While a lost node's slabs are rebuilt,** its folder is the one that may be missing. Spare parities of degraded stripes are not logged, so beside a bad log, output waits for the repair.
 7. **Deltas for Q are logged too,** since they share messages with those for P. That is a third of all deltas with two parities. Homes could batch them apart.
-8. **Received deltas are copied once more** than they need be, and every commit logs all checkpoints, of which the devices' can have megabytes.
-9. **With one parity, output waits for the repair,** which now includes sweeping the new columns.
-10. **A replay that fails** must be tried again as a recovery without that folder. Its segments stay in the host's cache, and ending a run must remove them.
-11. **Suspension** with a log is already a sync and a stop in the simulator. Without one it still writes shares.
+8. **Received deltas are copied once more** than they need be, and every commit logs all checkpoints, of which the devices' can have megabytes. A first fill is swept although the log has it already, which is a third of its bytes.
+9. **With one parity, output waits for the repair,** which includes sweeping the new columns.
+10. **The queue** is at most a 128th of a node's budget (4 to 64 MiB) and one epoch's records, and a replay holds two batches. `plan` counts neither in a server's RAM.
+11. **A drained or evicted node keeps its log** until it joins again or the run ends.
+12. **The cost to the main job** on ten nodes has not been measured.

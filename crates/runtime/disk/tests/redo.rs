@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use spanvm_disk::{RedoAppender, RedoFiles, RunId};
 use spanvm_memory::Pool;
-use spanvm_protection::redo::{Io, Point, Recovery, Replay, Tuning, Writer};
+use spanvm_protection::redo::{Io, Origin, Point, Recovery, Replay, Tuning, Writer};
 use spanvm_units::{Epoch, Member, NodeId, Shape, View};
 
 const ME: NodeId = NodeId(1);
@@ -50,6 +50,17 @@ fn replayed_epoch(folder: &Path) -> u64 {
 
 impl Log {
     fn new(folder: &Path) -> Self {
+        Self::in_view(folder, view(), None)
+    }
+
+    fn resumed(folder: &Path) -> Self {
+        let survey = RedoFiles::of(folder, RUN).unwrap().survey(|| ()).unwrap();
+        let Recovery { mut held, origins, .. } = Recovery::choose(&[survey], Point::default()).unwrap();
+        held.resume.as_mut().unwrap().is_held = false;
+        Self::in_view(folder, held.into(), Some(&origins[0].1))
+    }
+
+    fn in_view(folder: &Path, view: Arc<View>, origin: Option<&Origin>) -> Self {
         let tuning = Tuning {
             segment_bytes: 2 * STATE_BYTES,
             least_lap_bytes: 5 * STATE_BYTES,
@@ -57,8 +68,8 @@ impl Log {
             ..Tuning::default()
         };
         let files = RedoFiles::of(folder, RUN).unwrap();
-        let mut writer = Writer::new(ME, tuning, files.unused_segment(), None);
-        writer.enter_view(&view(), 1);
+        let mut writer = Writer::new(ME, tuning, files.unused_segment(), origin);
+        writer.enter_view(&view, 1);
         Self { writer, appender: RedoAppender::new(folder, RUN, || false), folder: folder.into() }
     }
 
@@ -82,6 +93,18 @@ fn every_synced_commit_is_replayed_and_old_segments_are_freed() {
         log.commit(epoch).unwrap();
         assert_eq!(replayed_epoch(folder.path()), epoch);
         assert!(segments(folder.path()).len() <= 7);
+    }
+}
+
+#[test]
+fn log_stays_short_although_no_life_lasts_for_a_lap() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut log = Log::new(folder.path());
+    for epoch in 1..=40 {
+        log.commit(epoch).unwrap();
+        assert_eq!(replayed_epoch(folder.path()), epoch);
+        assert!(segments(folder.path()).len() <= 13);
+        log = Log::resumed(folder.path());
     }
 }
 

@@ -256,6 +256,10 @@ pub enum Error {
     Logs(Vec<String>),
     #[error("only a protected guest can keep redo logs: run it on three nodes or more")]
     NotDurable,
+    #[error(
+        "the folder of the node at {0} lacks {1} for its redo log: free some disk, or add nodes; see `spanvm plan`"
+    )]
+    NoRoomForLog(SocketAddr, spanvm_capacity::Bytes),
 
     #[error("a guest without protection cannot change its nodes: run it on three or more")]
     FixedMembers,

@@ -100,6 +100,7 @@ impl Folder {
         for (&segment, file) in self.segments.iter().rev() {
             survey.add_segment(segment, &file.bytes[..]).expect("a checksum tells what is torn");
         }
+        survey.condense();
         survey
     }
 

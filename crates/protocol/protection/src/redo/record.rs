@@ -78,6 +78,17 @@ pub struct Commit {
     pub mark: Point,
     /// The member whose log may lack it, even if it becomes the mark.
     pub spared: Option<NodeId>,
+    /// The segment in which the lap began and how far that has got, unless it ends here. A resume goes on with it, so the log stays short.
+    pub(super) lap: Option<(SegmentId, Lap)>,
+}
+
+/// How far a lap has got.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Lap {
+    /// The columns that it has swept.
+    pub columns: BTreeSet<Holding>,
+    /// What it has added to the log, besides rows.
+    pub bytes: usize,
 }
 
 /// One entry of a log.

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use spanvm_units::{NodeId, View, ViewId};
 
+use super::record::Lap;
 use super::{Commit, Decoder, Link, Point, Record, SegmentId};
 use crate::Holding;
 
@@ -48,6 +49,7 @@ pub struct Origin {
     /// The segments to replay, each with the last commit that counts in it.
     pub links: Vec<Link>,
     pub(super) columns: BTreeSet<Holding>,
+    pub(super) lap: Option<(SegmentId, Lap)>,
 }
 
 impl Survey {
@@ -80,10 +82,11 @@ impl Survey {
         Ok(())
     }
 
-    /// Forgets the commits before the mark, to which no recovery goes back. What is left is small enough to send.
+    /// Forgets the commits that no recovery goes on from, as those before the mark. What is left is small enough to send.
     pub fn condense(&mut self) {
         let linked = BTreeSet::from_iter(self.follows.values().flatten().map(|link| link.point));
-        self.commits.retain(|point, _| *point >= self.mark || linked.contains(point));
+        self.commits
+            .retain(|point, it| *point >= self.mark && it.commit.base.is_some() || linked.contains(point));
     }
 
     /// How to replay a commit, if it is a restore point here.
@@ -100,7 +103,13 @@ impl Survey {
             links.push(link);
         }
         links.reverse();
-        Some(Origin { node: *node, view: view.clone(), links, columns: commit.columns.clone() })
+        Some(Origin {
+            node: *node,
+            view: view.clone(),
+            links,
+            columns: commit.columns.clone(),
+            lap: commit.lap.clone(),
+        })
     }
 
     /// The member that its record of a commit spares.

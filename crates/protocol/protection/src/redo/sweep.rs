@@ -11,6 +11,7 @@ use std::collections::BTreeSet;
 use spanvm_planted::planted;
 use spanvm_units::{Code, NodeId, View};
 
+use super::record::Lap;
 use super::recovery::stripes_to_go_on_with;
 use super::{Rows, Tuning};
 use crate::Holding;
@@ -47,9 +48,7 @@ pub(super) struct Sweep {
     /// The XORs that slabs are being rebuilt from, each with its slab.
     stand_ins: Vec<(Holding, Holding)>,
     pub logged: BTreeSet<Holding>,
-    in_lap: BTreeSet<Holding>,
-    /// What the lap has added to the log, besides rows.
-    lap_bytes: usize,
+    pub lap: Lap,
     pass: Vec<Holding>,
     cursors: Vec<Cursor>,
 }
@@ -88,7 +87,7 @@ impl Sweep {
             // Memory is zero at power-on, and all that is loaded comes as deltas.
             self.logged = self.wanted.clone();
         }
-        for columns in [&mut self.logged, &mut self.in_lap] {
+        for columns in [&mut self.logged, &mut self.lap.columns] {
             for (mirror, slab) in inherited(view, me, true) {
                 if columns.remove(&mirror) {
                     columns.insert(slab);
@@ -106,7 +105,7 @@ impl Sweep {
 
     /// A new log begins, between two batches.
     pub fn begin_anew(&mut self) {
-        (self.logged, self.in_lap, self.lap_bytes) = Default::default();
+        (self.logged, self.lap) = Default::default();
         self.begin_pass();
     }
 
@@ -166,14 +165,14 @@ impl Sweep {
         let done = self.cursors.iter().map(|cursor| cursor.column).min().expect("a node has a shard");
         for &holding in self.pass[..done].iter().filter(|it| self.wanted.contains(it)) {
             self.logged.insert(holding);
-            self.in_lap.insert(holding);
+            self.lap.columns.insert(holding);
         }
         self.forget_unwanted();
-        assert!(self.in_lap.is_subset(&self.logged), "a column has been swept, and is not logged");
-        self.lap_bytes += other_bytes;
-        let has_lapped = self.wanted.is_subset(&self.in_lap) && self.lap_bytes >= tuning.least_lap_bytes;
+        assert!(self.lap.columns.is_subset(&self.logged), "a column has been swept, and is not logged");
+        self.lap.bytes += other_bytes;
+        let has_lapped = self.wanted.is_subset(&self.lap.columns) && self.lap.bytes >= tuning.least_lap_bytes;
         if has_lapped {
-            (self.in_lap, self.lap_bytes) = Default::default();
+            self.lap = Lap::default();
         }
         if has_lapped || done == self.pass.len() {
             self.begin_pass();
@@ -192,12 +191,12 @@ impl Sweep {
         self.stand_ins.retain(|(_, slab)| !self.logged.contains(slab));
         self.logged
             .retain(|it| self.wanted.contains(it) || self.stand_ins.iter().any(|(from, _)| from == it));
-        self.in_lap.retain(|it| self.wanted.contains(it));
+        self.lap.columns.retain(|it| self.wanted.contains(it));
     }
 
     /// Slabs come before parities, as they do in a repair.
     fn begin_pass(&mut self) {
-        let done = if self.is_whole() { &self.in_lap } else { &self.logged };
+        let done = if self.is_whole() { &self.lap.columns } else { &self.logged };
         self.pass = self.wanted.difference(done).copied().collect();
         self.cursors.iter_mut().for_each(|cursor| (cursor.column, cursor.row) = (0, 0));
     }

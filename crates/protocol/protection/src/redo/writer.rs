@@ -19,6 +19,7 @@ use spanvm_units::{Epoch, NodeId, PageNumber, View, ViewId};
 
 use super::lateness::Lateness;
 use super::marks::{News, Span, Spans};
+use super::record::Lap;
 use super::sweep::{Request, Sweep, Swept};
 use super::{Commit, Header, Link, Origin, Point, Record, SegmentId};
 use crate::Message;
@@ -130,6 +131,9 @@ impl Writer {
     pub fn new(me: NodeId, tuning: Tuning, first: SegmentId, origin: Option<&Origin>) -> Self {
         let (mut sweep, last_commit) = (Sweep::default(), origin.map(Origin::link));
         sweep.logged = origin.map(|origin| origin.columns.clone()).unwrap_or_default();
+        let (lap_start, lap) =
+            origin.and_then(|origin| origin.lap.clone()).unwrap_or((first, Lap::default()));
+        sweep.lap = lap;
         assert!(last_commit.is_none_or(|link| link.segment < first), "a segment's number is used again");
         Self {
             me,
@@ -144,7 +148,7 @@ impl Writer {
             batch_bytes: 0,
             last_commit,
             base: origin.map_or(first, Origin::base),
-            lap_start: first,
+            lap_start,
             new_bases: VecDeque::new(),
             first_needed: SegmentId::default(),
             queue: VecDeque::new(),
@@ -396,6 +400,7 @@ impl Writer {
             columns: self.sweep.logged.clone(),
             mark: self.mark,
             spared: terms.flatten(),
+            lap: (!has_lapped).then(|| (self.lap_start, self.sweep.lap.clone())),
         }));
         self.last_commit = Some(Link { segment: self.segment, point });
 

@@ -12,7 +12,7 @@ use spanvm_control::{CallError, Connection, Replay, Reply, Request};
 use spanvm_disk::redo::{Point, Recovery, Unrecoverable};
 use spanvm_disk::{FlushNumber, Holdings, RedoReport, RunId};
 use spanvm_transport::Keys;
-use spanvm_units::{PAGE_BYTES, View};
+use spanvm_units::{Member, PAGE_BYTES, Room, View};
 
 use super::saved::{Place, Snapshot};
 use crate::host::fanout::fan_out;
@@ -95,10 +95,26 @@ impl Search<'_> {
     }
 }
 
+/// Refuses a guest whose output would come to wait for room. `folders` has each member with the bytes that are free there.
+pub(crate) fn check_room(view: &View, folders: &[(Member, u64)], replica_bytes: u64) -> Result<(), Error> {
+    for &(member, free) in folders {
+        let room = view.room(member.id).expect("it is a member");
+        let needed = (room.most_disk_pages() * PAGE_BYTES as u64 + log_bytes_in(&room))
+            .saturating_add(view.replica(member.id).map_or(0, |_| replica_bytes));
+        if free < needed {
+            return Err(Error::NoRoomForLog(member.address, Bytes(needed - free)));
+        }
+    }
+    Ok(())
+}
+
+fn log_bytes_in(room: &Room) -> u64 {
+    log_bytes((room.home_pages + room.parity_pages) * PAGE_BYTES as u64)
+}
+
 /// Tells the user, as a durable guest starts.
 pub(crate) fn announce(view: &View) {
-    let pages = view.rooms().map(|(_, room)| room.home_pages + room.parity_pages).max().unwrap_or(0);
-    let most = Bytes(log_bytes(pages * PAGE_BYTES as u64));
+    let most = Bytes(view.rooms().map(|(_, room)| log_bytes_in(&room)).max().unwrap_or(0));
     say(format_args!(
         "each node keeps a redo log of up to {most}, from which the guest resumes after a power cut"
     ));

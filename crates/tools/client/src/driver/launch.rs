@@ -56,6 +56,10 @@ impl Launch {
         let mut view = self.place(&folders, run.is_local())?;
         let roomy = self.find_room(&view, &folders, run.is_local());
         place_replicas(&mut view, |node| roomy.contains(&node));
+        // A local guest may be larger than its machine, and then never uses all of its memory.
+        if self.protection.is_durable && !run.is_local() {
+            redo::check_room(&view, &folders, self.machine.replica_bytes)?;
+        }
         let boot = self.machine.boot(&view)?;
         state.save_roster(&Roster::from(&view))?;
         progress::begin(Step::Loading, self.machine.stored_disk_bytes() * view.replicas.len() as u64);
