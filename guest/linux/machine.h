@@ -12,6 +12,9 @@
 #define __cacheline_aligned_in_smp __attribute__((__aligned__(4096), __section__(".data..page_aligned")))
 #endif
 
+/* Every trap writes its thread's record, so two threads on different nodes must not have theirs in one page. */
+#define ARCH_MIN_TASKALIGN 4096
+
 /* Free memory is kept in blocks of up to 128 MiB. A boot takes a lock and adds to a global counter for each block. */
 #define CONFIG_ARCH_FORCE_MAX_ORDER 15
 
