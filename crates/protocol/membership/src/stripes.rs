@@ -14,6 +14,9 @@ use spanvm_units::{
 use crate::columns::{Column, Columns};
 use crate::hub;
 
+/// A guest that fills memory takes longer than an epoch over a slab of this size.
+const LEAST_STAGGERED_SLAB_PAGES: u32 = 16_384;
+
 /// Makes stripes for a layout.
 pub(crate) struct Striper<'a> {
     shape: Shape,
@@ -103,6 +106,12 @@ impl<'a> Striper<'a> {
         let mut uncovered = BTreeMap::<NodeId, VecDeque<SlabId>>::new();
         for slab in slabs {
             uncovered.entry(self.targets[slab.index()]).or_default().push_back(slab);
+        }
+        // A kernel hands out each node's memory in the same order. If like slabs shared a stripe, two links would take all nodes' changes.
+        if self.shape.slab_pages >= LEAST_STAGGERED_SLAB_PAGES {
+            for (slabs, step) in uncovered.values_mut().zip((0..MAX_STRIPE_WIDTH).cycle()) {
+                slabs.rotate_left(step % slabs.len());
+            }
         }
         let column = |&member: &Member| Column {
             member,

@@ -180,3 +180,19 @@ fn second_parity_in_ram_is_made_only_where_it_stays_there() {
     };
     assert_eq!([11, 13].map(survives), [1, 2]);
 }
+
+#[test]
+fn nodes_that_fill_their_memory_in_step_send_their_changes_to_many_holders() {
+    let view = place(64, 200 * GIB, 10, 26 * GIB, true).unwrap();
+    let slabs_each = view.homes.len() / 10;
+    let most_streams = |offset: usize| {
+        let is_filled = |slab: usize| slab % slabs_each == offset;
+        let streams_to = |node| {
+            let held = view.stripes.iter().filter(|stripe| stripe.holders().any(|holder| holder == node));
+            held.flat_map(|stripe| &stripe.slabs).filter(|slab| is_filled(slab.index())).count()
+        };
+        view.members.iter().map(|member| streams_to(member.id)).max().unwrap()
+    };
+    let sum: usize = (0..slabs_each).map(most_streams).sum();
+    assert!(sum <= 3 * slabs_each, "{sum} streams on the busiest links of {slabs_each} offsets");
+}

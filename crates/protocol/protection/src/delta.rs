@@ -34,6 +34,7 @@ const MOST_VERBATIM_ZEROS: usize = PAGE_BYTES / 8 / 4;
 const MOST_DENSE_ZEROS: usize = PAGE_BYTES / 4;
 /// Picking out more bytes than this would save little room, and take long.
 const MOST_SPARSE_BYTES: u8 = 24;
+const MOST_SINGLY_MULTIPLIED_BYTES: usize = 4;
 
 type Line = [u8; LINE_BYTES];
 const ZEROS: Line = [0; LINE_BYTES];
@@ -164,6 +165,14 @@ pub(crate) fn apply(delta: &[u8], factor: Factor, frame: Frame) {
         match change {
             Change::Dense(change) => {
                 frame.write(start, &difference(Some(frame), number, &factor.times(*change)))
+            }
+            // One multiplication of a line takes as long as those of a few bytes.
+            Change::Sparse(_, bytes)
+                if bytes.len() > MOST_SINGLY_MULTIPLIED_BYTES && factor != Factor::ONE =>
+            {
+                let mut line = ZEROS;
+                change.add_to(&mut line);
+                frame.write(start, &difference(Some(frame), number, &factor.times(line)))
             }
             Change::Sparse(mask, bytes) => {
                 for (at, &byte) in ones(mask).map(|at| start + at).zip(bytes) {

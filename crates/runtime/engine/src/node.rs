@@ -190,6 +190,10 @@ impl LocalNode {
         self.kernel_node() == Some(self.id) && !self.crowd.has_lent()
     }
 
+    pub fn is_lender(&self) -> bool {
+        self.arrangement.lender == Some(self.id)
+    }
+
     pub fn is_borrower(&self) -> bool {
         self.arrangement.lender.is_some_and(|lender| lender != self.id)
     }

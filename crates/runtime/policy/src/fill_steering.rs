@@ -1,14 +1,14 @@
-//! Keeping the vCPUs spread while several of them [fill](crate::lease_ahead::Drafting) new memory.
+//! Having programs run at their own nodes while several vCPUs [fill](crate::lease_ahead::Drafting) new memory.
 //!
-//! Every page of a fill leaves its node, so gathered vCPUs would have one link where spread ones have all. That outweighs their
-//! kernel's fights, which a full link would only prolong. Counts decide this, and nothing is tried.
+//! Every page of a fill leaves its node, so gathered vCPUs would have one link. But each huge page takes a few of the kernel's locks and
+//! counters, which spread vCPUs would queue for. So one node keeps the kernel, and [lends](crate::lending) the harts. Counts decide this, and nothing is tried.
 
 use spanvm_units::GuestTime;
 
 use crate::{Tally, WINDOW_TICKS};
 
 /// The guest *fills* if it runs no more instructions than this for each such page, with work for so many vCPUs.
-const MOST_INSTRUCTIONS_PER_PAGE: u64 = 20_000;
+pub(crate) const MOST_INSTRUCTIONS_PER_PAGE: u64 = 20_000;
 const LEAST_ACTIVE_VCPUS: u64 = 3;
 /// A shorter fill is not worth a move. And a full epoch holds all of it up, though for less than the second of these.
 const FILL_BEFORE_SPREADING: u64 = 3 * WINDOW_TICKS;
@@ -23,15 +23,15 @@ pub struct FillSteering {
 }
 
 impl FillSteering {
-    /// Takes all nodes' tally of an epoch, and says whether the vCPUs should be spread.
-    pub fn handle_tally(&mut self, tally: Tally) -> bool {
+    /// Takes all nodes' tally of an epoch, and says whether one is. None begins while the vCPUs [have to stay](crate::Steering::keeps_gathered).
+    pub fn handle_tally(&mut self, tally: Tally, must_stay_gathered: bool) -> bool {
         self.window.extend(tally);
         if self.window.elapsed >= WINDOW_TICKS {
             let Tally { elapsed, instructions, active, filled_pages, .. } = std::mem::take(&mut self.window);
             let fills = instructions < filled_pages.saturating_mul(MOST_INSTRUCTIONS_PER_PAGE)
                 && active / LEAST_ACTIVE_VCPUS >= elapsed;
             self.lull = if fills { 0 } else { self.lull.saturating_add(elapsed) };
-            if fills {
+            if fills && (self.is_under_way() || !must_stay_gathered) {
                 self.filled_for = self.filled_for.saturating_add(elapsed);
             } else if self.lull >= LULL_BEFORE_END {
                 self.filled_for = 0;

@@ -10,7 +10,7 @@ use spanvm_units::{GuestTime, NodeId, View};
 use crate::lending::KernelStalls;
 use crate::{
     Activity, Arrangement, BootSteering, Course, FarSteering, FillSteering, Fills, Grouping, Heuristic,
-    Offer, Placement, Steering, Switches, Tally, WINDOW_TICKS,
+    Lending, Offer, Placement, Steering, Switches, Tally, WINDOW_TICKS,
 };
 
 /// With more, even a trial of gathering takes seconds to give each vCPU a few slices.
@@ -188,7 +188,13 @@ impl Placer {
             return tally;
         }
         let course = far.handle_tally(noted, steering.keeps_gathered(&noted));
-        let course = fill.handle_tally(tally).then_some(Course::Spread).or(course);
+        let fills = fill.handle_tally(tally, steering.keeps_gathered(&noted));
+        if fills && tally.has_booted && self.switches.lending != Lending::Never {
+            (*next, *lender) = (None, next.or(*lender).or(self.devices));
+            steering.resume_from(lender.filter(|_| tally.offer.is_some()), 0);
+            return tally;
+        }
+        let course = fills.then_some(Course::Spread).or(course);
         if self.switches.shuffles {
             grouping.shuffle(tally.elapsed);
         } else if grouping.handle_epoch(

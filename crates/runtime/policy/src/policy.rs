@@ -153,6 +153,8 @@ pub enum Advice {
     Delegate(Access),
     /// Wait to hear whether the page is blank, since the instruction only clears it.
     AwaitLease,
+    /// Wait until the page's home has room for more of a fill.
+    AwaitCredit,
     /// Nothing is missing. The slice ends, and the next will go on.
     Retry,
 }

@@ -1,7 +1,7 @@
 //! What counts as a fill, and where the vCPUs run during one.
 
 use spanvm_policy::lease_ahead::{Drafting, Terms};
-use spanvm_policy::{FillSteering, Tally, WINDOW_TICKS};
+use spanvm_policy::{Cpu, Crowd, FillSteering, Lending, Outings, Tally, WINDOW_TICKS};
 use spanvm_units::PageNumber;
 
 /// How many of some mixed pages are drafted, and how many of those on credit.
@@ -27,12 +27,13 @@ fn filling(vcpus: u64) -> Tally {
 }
 
 fn windows_until(steering: &mut FillSteering, tally: Tally, is_spread: bool) -> Option<usize> {
-    (1..=100).find(|_| steering.handle_tally(tally) == is_spread)
+    (1..=100).find(|_| steering.handle_tally(tally, false) == is_spread)
 }
 
 #[test]
 fn a_lasting_fill_spreads_the_vcpus_until_it_has_ended() {
     let steering = &mut FillSteering::default();
+    assert!((0..10).all(|_| !steering.handle_tally(filling(8), true)));
     assert_eq!(windows_until(steering, filling(8), true), Some(3));
     assert_eq!(windows_until(steering, Tally { longest_fight: u64::MAX, ..filling(8) }, false), None);
     assert_eq!(windows_until(steering, Tally { filled_pages: 0, ..filling(8) }, false), Some(15));
@@ -43,4 +44,18 @@ fn a_lone_filler_does_not_and_nor_do_threads_that_mostly_compute() {
     for tally in [filling(1), Tally { instructions: 100_000_000, ..filling(8) }] {
         assert_eq!(windows_until(&mut FillSteering::default(), tally, true), None);
     }
+}
+
+#[test]
+fn a_hart_is_lent_for_the_huge_page_that_was_cleared_for_it_and_its_other_programs_are_not() {
+    let (crowd, mut outings) = (Crowd::new(Lending::AfterStall, 8), Outings::default());
+    let [filler, shell] = [7, 8].map(|space| Cpu { space, is_user: true, ..Cpu::default() });
+    let mut leaves_after = |cleared_pages, was_interrupt, cpu| {
+        (0..cleared_pages).for_each(|_| outings.handle_clear());
+        outings.handle_return(was_interrupt) && outings.should_leave(cpu, &crowd, true)
+    };
+    assert!(!leaves_after(1, false, filler));
+    assert!(leaves_after(512, false, filler));
+    assert!(!leaves_after(0, true, shell) && !leaves_after(0, false, shell));
+    assert!(leaves_after(0, true, filler));
 }

@@ -327,7 +327,9 @@ impl<M: GuestMemory> Core<'_, M> {
                     memory.delegate(page, delegation, cpu);
                 }
             }
-            Advice::Chunk | Advice::AwaitLease | Advice::Retry => return (access, Swept::default()),
+            Advice::Chunk | Advice::AwaitLease | Advice::AwaitCredit | Advice::Retry => {
+                return (access, Swept::default());
+            }
             Advice::FetchPage(_) | Advice::TimeSlice => {}
         }
         // The page will be pinned, and the instruction must be the next to run.

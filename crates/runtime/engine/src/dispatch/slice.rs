@@ -79,8 +79,8 @@ impl Slice<'_> {
         let (retired, ahead) =
             (cpu.retired.wrapping_sub(before.retired), stop.ahead.as_ref().map_or(0, |it| it.instructions));
         guest.node.count(Count::RunaheadInstructions, ahead);
-        self.account(&stop, cpu, retired, retired + ahead);
-        let awaits_lease = advice == Some(Advice::AwaitLease);
+        self.account(&stop, cpu, retired, retired + ahead, advice == Some(Advice::AwaitCredit));
+        let awaits_lease = matches!(advice, Some(Advice::AwaitLease | Advice::AwaitCredit));
         self.update_pins(
             exit,
             cpu,
@@ -128,7 +128,7 @@ impl Slice<'_> {
         if self.state.awaits_homes() {
             self.state.park(Wait::Homes);
         }
-        self.account(&stop, cpu, cpu.retired - before.retired, instructions);
+        self.account(&stop, cpu, cpu.retired - before.retired, instructions, false);
         self.state.pins.clear(|page| guest.memory(|memory| memory.unpin(page)));
         if let Some((page, access)) = missed {
             self.update_pins(exit, cpu, false);
@@ -191,7 +191,7 @@ impl Slice<'_> {
     }
 
     /// Tells all who keep accounts.
-    fn account(&mut self, stop: &Stop, cpu: Cpu, retired: u64, instructions: u64) {
+    fn account(&mut self, stop: &Stop, cpu: Cpu, retired: u64, instructions: u64, awaits_credit: bool) {
         let (node, &Stop { exit, full_slice, .. }) = (&self.guest.node, stop);
         let awaits_homes = self.state.is_parked_for_homes();
         node.count(Count::Instructions, retired);
@@ -207,6 +207,8 @@ impl Slice<'_> {
         let ending = match exit {
             _ if awaits_homes => Ending::Homes,
             Exit::Limit => Ending::Preempted,
+            // It only waits its turn, and would wait longer if epochs were hurried for it.
+            _ if awaits_credit => Ending::Preempted,
             Exit::Spin => Ending::Spinning,
             // Time slices already give the page one node's speed, so gathering would gain nothing.
             Exit::Miss { page, .. } if self.state.time_slice.is_none() => Ending::Missed(page),
@@ -317,6 +319,9 @@ impl GuestMemory for SliceMemory<'_> {
         if node.policy.on_tlb_fill(self.history, page, access, node.runs_alone()) {
             prefetch::follow_stride(guest, self.history);
         }
+        if access == Access::Write && self.is_borrowed() {
+            guest.memory(|memory| memory.take_over_lease(page));
+        }
         if guest.memory.is_leased(node, (page, access))
             && let Some(lookup) = guest.memory(|memory| memory.map_leased(page, access, &mut self.leases))
         {
@@ -340,7 +345,12 @@ impl GuestMemory for SliceMemory<'_> {
         if !node.is_ram(page) || !node.policy.uses(Heuristic::Leases) {
             return Some(false);
         }
-        guest.memory(|memory| memory.is_blank(page, &mut self.leases))
+        let is_blank = guest.memory(|memory| memory.is_blank(page, &mut self.leases));
+        self.loans
+            .iter_mut()
+            .filter(|_| is_blank == Some(true))
+            .for_each(|loans| loans.outings.handle_clear());
+        is_blank
     }
 
     fn take_leased_pages(&mut self) -> Vec<PageNumber> {
@@ -359,7 +369,8 @@ impl GuestMemory for SliceMemory<'_> {
         if self.leases.blocked == Some(miss.page) {
             let vcpu = self.guest.vcpus.id_in(self.slot);
             let must_wait = self.guest.memory(|memory| memory.await_lease(miss.page, &self.leases, vcpu));
-            return *self.advice.insert(if must_wait { Advice::AwaitLease } else { Advice::Retry });
+            let wait = if self.leases.lacks_credit { Advice::AwaitCredit } else { Advice::AwaitLease };
+            return *self.advice.insert(if must_wait { wait } else { Advice::Retry });
         }
         if let Some(conflicts) = &mut self.conflicts {
             miss.line.take_if(|_| conflicts.falls_back(miss.cpu.retired));

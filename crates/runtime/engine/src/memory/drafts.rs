@@ -20,6 +20,7 @@ use super::Call;
 use super::extents::MOST_EXTENT_PAGES;
 use super::shard::OWN_MESSAGE;
 use crate::Handover;
+use crate::node::LocalNode;
 use crate::wire::{Content, Draft, Message};
 
 /// A slice ends at any of these. So many drafts stay in a core's cache.
@@ -49,7 +50,7 @@ pub(crate) struct SliceLeases {
     pub mapped: Vec<PageNumber>,
     /// The page that was last called missing, if that was for want of an answer, of room in this slice, or of credit.
     pub blocked: Option<PageNumber>,
-    pub(super) lacks_credit: bool,
+    pub lacks_credit: bool,
 }
 
 struct Use {
@@ -69,6 +70,15 @@ enum Found<'a> {
 }
 
 impl Sheet {
+    /// A borrower sees no clears, since its lender has the kernel.
+    pub fn new(node: &LocalNode) -> Self {
+        let mut sheet = Self::default();
+        if node.is_borrower() {
+            sheet.drafting.on_clear();
+        }
+        sheet
+    }
+
     pub fn is_written(&self) -> bool {
         self.sent.iter().any(|&bits| bits != 0)
     }
@@ -116,10 +126,12 @@ impl Call<'_> {
         if self.memory.common.extents.is_closed(page) {
             return Some(false);
         }
-        self.ask_for_lease(
-            page,
-            if node.policy.uses(Heuristic::Drafts) { Access::Write } else { Access::Read },
-        );
+        match node.policy.uses(Heuristic::Drafts) {
+            // The lease should then pass to the node that runs the program.
+            true if node.is_lender() => self.guess_at_lease(page, Access::Write),
+            true => self.ask_for_lease(page, Access::Write),
+            false => self.ask_for_lease(page, Access::Read),
+        }
         let is_blank = match self.find_use(page, leases) {
             Found::Use(used) => {
                 let is_drafted = used.draft_of(page).is_some() && !planted("clear-of-draft-skipped");

@@ -102,9 +102,9 @@ impl Extents {
         self.has(page, CLOSED)
     }
 
-    /// Whether another node has been found filling a page's extent, which this one has not needed since.
-    fn is_anothers(&self, page: PageNumber) -> bool {
-        self.has(page, TAKEN) && !self.has(page, CLOSED | SHARED | HELD)
+    /// Whether a page's extent, which this node has not needed yet, is likely to be another's to fill or, for a borrower, its lender's to clear.
+    fn is_anothers(&self, node: &LocalNode, page: PageNumber) -> bool {
+        (self.has(page, TAKEN) || node.is_borrower()) && !self.has(page, CLOSED | SHARED | HELD)
     }
 
     pub fn around(&self, node: &LocalNode, page: PageNumber) -> Extent {
@@ -190,10 +190,17 @@ impl Call<'_> {
     }
 
     /// The same ahead of need. A shared extent has no sole lease to spare.
-    fn guess_at_lease(&mut self, page: PageNumber, wanted: Access) {
+    pub(super) fn guess_at_lease(&mut self, page: PageNumber, wanted: Access) {
         let extents = &self.memory.common.extents;
-        if !extents.is_anothers(page) {
+        if !extents.is_anothers(self.node, page) {
             self.ask_or_guess(page, wanted, !extents.has(page, SHARED));
+        }
+    }
+
+    /// A borrowed hart is about to write a page, which its lender may just have cleared.
+    pub fn take_over_lease(&mut self, page: PageNumber) {
+        if self.node.policy.uses(Heuristic::Drafts) && !self.memory.common.extents.has(page, SHARED | HELD) {
+            self.ask_for_lease(page, Access::Write);
         }
     }
 
@@ -244,7 +251,7 @@ impl Call<'_> {
                 self.guess_at_lease(next, access);
             }
         }
-        self.memory.is_leased(self.node, guess) || extents.is_anothers(page)
+        self.memory.is_leased(self.node, guess) || extents.is_anothers(self.node, page)
     }
 
     /// As [`Leases::begin_use`]. The user of a sole lease has its sheet meanwhile.
@@ -268,7 +275,7 @@ impl Call<'_> {
                 ahead = Some((access, state.trail.on_use(extent.first.0 >> extents.bits)));
                 extents.set(extent, 0, USED);
             }
-            (begun, is_sole.then(|| sheet.unwrap_or_default()))
+            (begun, is_sole.then(|| sheet.unwrap_or_else(|| Sheet::new(node))))
         });
         oldest.filter(|&oldest| oldest != extent).inspect(|&oldest| self.give_back_if_sole(oldest));
         if let Some((access, distances)) = ahead.filter(|_| self.node.policy.uses(Heuristic::Drafts)) {

@@ -22,7 +22,7 @@ pub enum Lending {
     /// Whole vCPUs are gathered, grouped or spread. This is for measurement.
     Never,
     /// When the vCPUs cannot be gathered, and spreading them has [stalled](stalls) their kernel.
-    /// So too when they share a vast table behind slow links.
+    /// So too when they share a vast table behind slow links, and during a [fill](crate::FillSteering).
     #[default]
     AfterStall,
     /// Gathered vCPUs lend the harts of a program's threads too.
@@ -40,7 +40,7 @@ pub enum Lending {
 }
 
 impl Lending {
-    /// Whether one node should have the kernel and lend harts, after an epoch with this tally. They may use a vast table behind slow links.
+    /// Whether one node should have the kernel and lend harts, after an epoch with this tally. They may use a vast table behind slow links, and during a [fill](crate::FillSteering).
     pub(crate) fn applies(self, tally: &Tally, is_gathered: bool, has_slow_table: bool) -> bool {
         match self {
             Self::Never => false,

@@ -7,6 +7,9 @@
 //! end an outing within milliseconds. The large one pays for all waits, and lets a working set move. Each outing in a row that
 //! fails doubles the quiet run that the next one needs.
 //!
+//! A hart whose kernel has just cleared a huge page for it leaves at once, and stays out for as long as [filling](crate::FillSteering) that could take,
+//! or until its program calls the kernel. Meanwhile its other programs stay with the kernel, where their pages are.
+//!
 //! A miss is a *fight* if a page that the hart missed earlier has been taken away again. Fights are for the [`Crowd`] to judge.
 
 use serde::{Deserialize, Serialize};
@@ -14,7 +17,8 @@ use spanvm_units::{GuestTime, PageNumber};
 
 use super::crowd::Standing;
 use super::{Crowd, Lending, MILLISECOND};
-use crate::{Cpu, Ending};
+use crate::fill_steering::MOST_INSTRUCTIONS_PER_PAGE;
+use crate::{Cpu, Ending, Space};
 
 const MOST_FOR_TRAPS: i32 = 20 * MILLISECOND as i32;
 const MOST_FOR_WAITS: i32 = 1000 * MILLISECOND as i32;
@@ -34,6 +38,8 @@ const MOST_FAILURES: u8 = 5;
 /// An outing that has run so many instructions has not failed.
 const WORTHWHILE_INSTRUCTIONS: u64 = 50_000_000;
 const REMEMBERED_MISSES: usize = 127;
+/// Half of a huge page.
+const LEAST_CLEARED_PAGES: u64 = 256;
 
 /// The accounts of an outing, in ticks. They travel with the hart.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -44,6 +50,8 @@ pub struct Outing {
     unreported: Spent,
     /// The count of retired instructions at which it began.
     began_at: u64,
+    /// The program that it is for, and until what count that needs no balance, if it is for a fill.
+    fill: Option<(Space, u64)>,
 }
 
 /// What one node knows of one hart's outings.
@@ -53,6 +61,9 @@ pub struct Outings {
     failures: u8,
     quiet_instructions: u64,
     instructions_since_kernel: u64,
+    /// In this visit to the kernel, and in the last that was no interrupt, unless that has been acted on.
+    cleared_pages: u64,
+    pages_to_fill: Option<u64>,
     standing: Standing,
     unreported: Spent,
     wait: Wait,
@@ -122,12 +133,21 @@ impl Outings {
         }
     }
 
+    /// The hart has skipped the clearing of a page.
+    pub fn handle_clear(&mut self) {
+        self.cleared_pages += 1;
+    }
+
     /// The kernel has returned to a program. Says whether the hart should stop, to be lent.
     pub fn handle_return(&mut self, was_interrupt: bool) -> bool {
         if !was_interrupt {
             self.quiet_instructions = self.quiet_instructions.saturating_sub(TRAP_INSTRUCTIONS);
         }
-        self.is_out()
+        let cleared = std::mem::take(&mut self.cleared_pages);
+        if cleared >= LEAST_CLEARED_PAGES || !was_interrupt {
+            self.pages_to_fill = Some(cleared);
+        }
+        self.is_out() || cleared >= LEAST_CLEARED_PAGES
     }
 
     /// Whether the hart is on an outing.
@@ -152,9 +172,21 @@ impl Outings {
             (self.standing, self.unreported) =
                 (crowd.report(cpu, ran, fought, self.since.0), Spent::default());
         }
+        match (self.pages_to_fill.take(), &mut self.current) {
+            (Some(pages @ LEAST_CLEARED_PAGES..), current) => {
+                let until = cpu.retired.saturating_add(pages * MOST_INSTRUCTIONS_PER_PAGE);
+                *current = Some(Outing { fill: Some((cpu.space, until)), ..Outing::new(cpu.retired) });
+            }
+            (Some(_), Some(outing)) => _ = outing.fill.take_if(|&mut (space, _)| space == cpu.space),
+            _ => {}
+        }
+        let filler = self.current.and_then(|outing| outing.filler(cpu));
+        if filler.is_some_and(|space| space != cpu.space) {
+            return false;
+        }
         if self.is_grounded() {
             (self.failures, self.missed) = Default::default();
-        } else if let Some(outing) = self.current.take_if(|outing| !outing.pays()) {
+        } else if let Some(outing) = self.current.take_if(|outing| !outing.pays(cpu)) {
             let has_failed = cpu.retired.wrapping_sub(outing.began_at) < WORTHWHILE_INSTRUCTIONS;
             self.failures = if has_failed { MOST_FAILURES.min(self.failures + 1) } else { 0 };
             self.quiet_instructions = 0;
@@ -164,7 +196,7 @@ impl Outings {
         let leaves = may_leave
             && match crowd.lending {
                 Lending::Random => !one_in(4, cpu),
-                _ if self.is_grounded() => false,
+                _ if self.is_grounded() => filler.is_some(),
                 _ => self.is_out() || self.quiet_instructions >= needed && crowd.queueing() > 0,
             };
         let rate = crowd.queueing().clamp(LEAST_RATE, MOST_RATE) as u8;
@@ -176,7 +208,7 @@ impl Outings {
     pub fn should_return(&self, cpu: Cpu, crowd: &Crowd) -> bool {
         match crowd.lending {
             Lending::Random => one_in(16, cpu),
-            _ => !self.current.is_some_and(|outing| outing.pays()),
+            _ => !self.current.is_some_and(|outing| outing.pays(cpu)),
         }
     }
 
@@ -211,11 +243,16 @@ impl Outing {
             rate: 0,
             unreported: Spent::default(),
             began_at,
+            fill: None,
         }
     }
 
-    fn pays(&self) -> bool {
-        self.for_traps >= 0 && self.for_waits >= 0
+    fn filler(&self, cpu: Cpu) -> Option<Space> {
+        self.fill.and_then(|(space, until)| (cpu.retired < until).then_some(space))
+    }
+
+    fn pays(&self, cpu: Cpu) -> bool {
+        self.for_traps >= 0 && self.for_waits >= 0 || self.filler(cpu).is_some()
     }
 }
 
