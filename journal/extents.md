@@ -15,7 +15,7 @@ written back and evicted, and the stream's prefetches closed the next extent bef
 
 A slice ends when it is refused its 65th draft, and not by a kick, so that it ends between two pages. The last page is kept anyway, since a timer may end a slice anywhere.
 
-Drafts are not used for ordinary data. That would go home with no undo reserved, and would be fetched back at its next use. So three pages that repeat no line end them for an extent.
+Drafts are not used for ordinary data, but in a [fill](fills.md). That would go home with no undo reserved, and would be fetched back at its next use. So three pages that repeat no line end them for an extent.
 
 ## Each change's gain
 
@@ -52,6 +52,8 @@ The filling node's profile is flat. Translated code has 15%, comparing drafts 5%
 - **That a full epoch could just give a lease for reading.** The filler then took 16 extents by the page, which filled the next epoch. Only a node that has sent a run in that epoch now waits, so a kernel elsewhere does not.
 - **That a flag on each used extent shows which way a fill goes.** When freed memory was filled again, both sides had it, and there were 20 requests for each extent. The last 128 uses are remembered instead.
 - **That one list of 128 sole leases was enough.** Interleaved memory makes ten streams, whose 160 leases ahead pushed out the one in use. A sixth of the extents fell back to pages and lines, and zeroing took 4.3 s a GiB. Used and unused leases now have a list each.
+
+Later, with guesses at leases and a sole lease even in a full epoch, 8 GiB took 0.37 s a GiB for zeros and 0.59 for a pattern, in one run each on another quiet machine. That is no gain that can be told from the machine's.
 
 ## What is left
 

@@ -40,6 +40,11 @@ impl FillSteering {
         self.is_under_way()
     }
 
+    /// Whether an epoch that has lasted so long should end. Nothing else ends one of a guest without protection.
+    pub fn awaits_tally(&self, elapsed: u64) -> bool {
+        self.is_under_way() && elapsed >= LULL_BEFORE_END
+    }
+
     /// The last that it said.
     pub fn is_under_way(&self) -> bool {
         self.filled_for >= FILL_BEFORE_SPREADING

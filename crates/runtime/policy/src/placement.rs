@@ -269,7 +269,10 @@ impl Placer {
         if lately.elapsed >= WINDOW_TICKS && !awaits {
             (tallies.lately, tallies.lately_since) = (Tally::default(), now);
         }
-        awaits || tallies.boot.awaits_tally() || self.switches.erratic_seed.is_some()
+        awaits
+            || tallies.fill.awaits_tally(now.0.saturating_sub(self.since.0))
+            || tallies.boot.awaits_tally()
+            || self.switches.erratic_seed.is_some()
     }
 }
 

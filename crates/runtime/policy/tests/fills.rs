@@ -36,6 +36,7 @@ fn a_lasting_fill_spreads_the_vcpus_until_it_has_ended() {
     assert!((0..10).all(|_| !steering.handle_tally(filling(8), true)));
     assert_eq!(windows_until(steering, filling(8), true), Some(3));
     assert_eq!(windows_until(steering, Tally { longest_fight: u64::MAX, ..filling(8) }, false), None);
+    assert!(!steering.awaits_tally(WINDOW_TICKS) && steering.awaits_tally(15 * WINDOW_TICKS));
     assert_eq!(windows_until(steering, Tally { filled_pages: 0, ..filling(8) }, false), Some(15));
 }
 

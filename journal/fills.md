@@ -1,0 +1,40 @@
+# Fills: memory is written where it lives
+
+**The problem.** Threads that fill their own memory ran at 115 MiB/s on 64 machines, all gathered behind one link. Spreading them by force was slower still.
+
+Figures are single runs of `guest/ballast`. *Local* is eight protected nodes of one core each, with 16 vCPUs, on a busy VM that is slow to supply new memory. *Real* is [ten machines](ten-machines.md) with 64 vCPUs.
+
+## What was in the way, in the order found
+
+| Cause | Change | MiB/s before | After |
+|---|---|---|---|
+| A remote page took a request, a grant, a write-back, a release and an eviction, and a frame in the cache. | A cleared huge page that is written in order goes home as drafts, on credit. A new dense page is staged verbatim. | 115, local and interleaved, on one node | 300, on one node |
+| Spread, streams of prefetches ran on into the next huge page, which was another thread's. That looked like sharing, and the fill then ran in chunks. Leases that were asked for ahead recalled those in use. | Streams jump between huge pages. A guess at a lease recalls none. | 100 to 170, local and spread, falling | 270, with no line fetched. This includes the first row. |
+| Steering gathered or grouped the threads. | A rule on counts. | 115, on 64 real machines | 165, on ten, spread |
+| **The spread kernel.** Three quarters of the vCPUs' time went on the lock of the process's resident size, at 12 ms a handover, and on the scheduler's and the clock's pages. | One node keeps the kernel, and lends each hart for the huge page that it has just cleared. | 165, real | 200, with 6% of the time in the kernel |
+| A wait for credit counted as a stall, which hurried epochs down to 512 pages. And the same offset of every home was in one stripe, so two links took all the parity. | That wait counts as one for a core. Large slabs are staggered among the stripes. | 200, real | 369. The two were not timed apart. |
+
+Under lending, output was first silent for up to 9 s: the shell and the runner were lent with the filler whose vCPU they shared. An outing for a fill is now for one address space, and no silence of 2 s was seen again.
+
+## Options that lost
+
+- **Pacing by the lease,** as runs are. Not built: a node may hold hundreds, so it could overdraw a home by 768 MiB.
+- **Delegating a kernel's writes to contested pages during a fill.** The counters' waits fell from 46 ms to 3, but delegated lockers return before they unlock, so the ticket lock formed a convoy. That gave 150 MiB/s, against 165 without.
+  It was a few lines in `Policy::on_miss`, and was never merged.
+- **A larger batch for the kernel's per-CPU counters.** Not built. It would change Linux, and the clock's pages would be next.
+- **Interleaved memory.** With drafts it costs three hops for two, and no round trip. It was dropped for other reasons.
+- **No time slices,** on one machine with 384 spread vCPUs: 480 MiB/s after 20 s, against 270. With lending the question does not arise.
+
+## Wrong guesses
+
+- **That the cost of a page was the limit.** Half of the cores were polling. Every limit after the first was a wait.
+- **That spread means whole vCPUs.** On one machine 30 spread vCPUs filled 950 MiB/s, which hid that 384 spend 67% of their time on `jiffies_lock`.
+
+## What is left
+
+- An epoch's limit swings between 512 and 6,000 pages a home, and the rate between 220 and 580 MiB/s. We believe that a vCPU which waits out a long epoch for an ordinary page counts as stalled, and hurries the next.
+- Every home has the same limit, and a commit waits for the busiest link. On ten nodes that has about three homes' changes where the mean is two, and on 64 we expect about six. Stripes whose holders change every few MiB would even that out.
+- A vCPU that waits for credit is woken by an interrupt from another, but not by its timer.
+- The lender fetches eight pages of Linux's records for each huge page, and takes every tick. Whether one lender serves 384 fillers on real links is not known.
+- A kernel that fills, as when it reads a file into new memory, stays on the lender.
+- The boot has a rule of its own, which follows runs of ordinary writes, since nothing clears the page records and no kernel can be lent.
