@@ -27,3 +27,7 @@ The machines waited, for commits that wait for the busiest link. [fills.md](fill
 - **abyss's output was silent for 5.1 and 9.0 s, with no fault.** On such links a spread kernel of 64 busy vCPUs does not work. That run was before vCPUs on a vast table were lent behind slow links.
 - **The gathered node gave up its second parity in two of the first four boots,** and new views made it again. Its disk was idle, and its writer was over 2 s behind. We believe that it had all homes' page records in one stripe, whose sparse deltas it
   multiplied byte by byte. Both have been changed, and it did not happen in the two boots since, which proves little.
+
+## With the boot's steering, and lending on a vast table
+
+A third loan asked whether those two changes cure the boot and abyss's loading on such links.
