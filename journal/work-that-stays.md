@@ -22,10 +22,9 @@ A file whose size and digest equal a result's has left. The runner reads only th
 **What it costs.** A job that copies its contigs out and leaves a megabyte of intermediate files beside them keeps its disk. Nothing tells those from results, so safety wins. A job whose `--out` is empty beside work now has status 125.
 Two acceptance tests expected 0 there, and now expect 125.
 
-**What is left.** A job of under five minutes that puts its work in `/tmp`, and something other than a log in `--out`, loses that work. Nothing tells that from a sort's leftovers.
+**What is left.** A job of under five minutes that puts its work in `/tmp`, and something other than a log in `--out`, loses that work. Nothing tells that from a sort's leftovers. So does a job that leaves it in memory, as in `/dev/shm`.
 
-**`/dev/shm`** is no part of the disk, so keeping the disk would not keep it. Its files count if they are larger than stdout, and the runner copies them to the disk after it has reported the job's end.
-So the copy costs nothing unless the client keeps the disk, and waits for the power to go off. Copying before the verdict would make every job wait for its leftovers. Files that do not fit on the disk are still lost:
-the client names them, and `cp /dev/shm` fails. To fail the job instead would refuse those that only use `/dev/shm` for a large index. A tmpfs that the job mounts itself is not counted.
+**Tried, and not taken:** the runner counted `/dev/shm`, and copied it to the root disk after it had reported the job's end, so that only a client which keeps the disk would wait. That saved the work.
+But nobody has set room aside for the copy: on nodes with full disks the job's end waited for ever, in `cluster/spent-shares-fill-the-disks`. The files should go to the client, which can refuse them.
 
-**Tests.** In `tests/defects/results`: `result-beside-a-log-destroyed`, `unmounted-disk-loses-the-work`, `empty-out-exits-0`, `work-in-memory-is-lost`, and `work-is-told-from-scratch`, with 19 jobs.
+**Tests.** In `tests/defects/results`: `result-beside-a-log-destroyed`, `unmounted-disk-loses-the-work`, `empty-out-exits-0`, and `work-is-told-from-scratch`, with 19 jobs.
