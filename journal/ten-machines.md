@@ -30,4 +30,17 @@ The machines waited, for commits that wait for the busiest link. [fills.md](fill
 
 ## With the boot's steering, and lending on a vast table
 
-A third loan asked whether those two changes cure the boot and abyss's loading on such links.
+A third loan asked whether those two changes cure the boot and abyss's loading on such links. Its round trips were up to 3 ms.
+
+| Phase | Measured | The vCPUs' time |
+|---|---|---|
+| Boot | 35.7 s, with no lockup and no parity given up | For 17 s the page records were written where they live, but at 100 MiB/s in all. About 15 vCPUs waited for the kernel's pages, and the rest were idle. |
+| `-b 40G` is zeroed | 31 s, or 0.78 s/GiB | One thread, 80% running |
+| Loading | 175 to 300 MIPS for 20 s, and then **15 to 25,** until it was stopped | After 10 s of lending the vCPUs were gathered. Behind a slow link they then fetched the filter by the page, 7,000 a second at 7.6 ms each, and 70% of their time went on that. |
+
+No output was silent for 2 s. With `nohz_full=1-63`, in a guest of 48 GiB, the loading ended in the same state, at 24 to 30 MIPS.
+
+## The answer
+
+The fill and the loss meet their bars for this size, and zeroing misses its own by 5 to 30%. The boot takes 36 s, where the bar for seven times the memory is 120. **The main job does not:** on links of 1 to 3 ms its table is not used by the line. So 64 machines
+are worth trying for the fill, the boot and a loss, and not yet for abyss. The three loans took 31 core-hours.
