@@ -3,17 +3,17 @@
 . "$(dirname "$0")/../common.sh"
 job='cat /usr/bin/bash >/dev/shm/ballast; (while tail -c +$RANDOM /dev/shm/ballast >/dev/shm/copy; do :; done) &
     sum=0
-    while read -r n; do
+    while [ ! -e /dev/shm/enough ] && read -r n; do
         ((sum += draw = 1${EPOCHREALTIME#*.}))
         ((n % 10)) || printf "%-4095s\n" $sum | dd of=/dev/vdb bs=4k seek=$((n / 10)) iflag=fullblock oflag=direct status=none
-        echo $n $draw $sum
+        echo $n $draw $sum; last=$n
     done
-    kill $!; cmp /usr/bin/bash /dev/shm/ballast && dd if=/dev/vdb bs=4k skip=1 iflag=direct status=none | tr -d " \0"'
+    kill $!; cmp /usr/bin/bash /dev/shm/ballast && dd if=/dev/vdb bs=4k skip=1 count=$((last / 10)) iflag=direct status=none | tr -d " \0"'
 lines() { [ "$(wc -l <log)" -ge "$1" ]; }
-# begin LINES FLAG…: starts the job, with $client for its client.
+# begin FLAG…: starts the job, with $client for its client. It runs until `ends_right`.
 begin() {
-    seq "$1" >input; shift
-    truncate -s 4M disk; : >log
+    seq 40000 >input
+    truncate -s 16M disk; : >log
     "$spanvm" run --durable always --state s --cpus 2 --memory 128M --disk disk "$@" -- bash -c "$job" <input >>log 2>>notices &
     client=$!
 }
@@ -22,10 +22,14 @@ node_pids() { "$spanvm" status --state s --json | python3 -c "import json, sys; 
 # The client must find the guest in its logs, and not give it up.
 is_saved() { wait $client; [ $? = 75 ] || fail "the client gave the guest up: $(cat notices)"; }
 ends_right() {
+    has_enough() { ! kill -0 $client || "$spanvm" exec --state s -- touch /dev/shm/enough; }
+    has_gone_on() { lines $(($1 + 20)) || ! kill -0 $client; }
+    await has_gone_on "$(wc -l <log)"
+    await has_enough
     wait $client || fail "the job ended with $?: $(cat notices)"
-    head -n "$(wc -l <input)" log | awk '{ printf "%d %d %.0f\n", NR, $2, sum += $2 }' >sums
+    awk 'NF == 3 { printf "%d %d %.0f\n", NR, $2, sum += $2 }' log >sums
     awk '$1 % 10 == 0 { print $3 }' sums >stored
-    cat sums stored | cmp - log && tr -d ' \0' <disk | cmp - stored || { cat notices; exit 3; }
+    [ -s stored ] && cat sums stored | cmp - log && tr -d ' \0' <disk | cmp - stored || { cat notices; exit 3; }
     ! find . -name 'redo-*' | grep . || fail "logs are left"
 }
 
