@@ -24,3 +24,4 @@ mod same_state;
 mod superpages;
 mod sweep;
 mod trial;
+mod walkers;
