@@ -56,7 +56,6 @@ counts! {
     BatchTrips "batch_trips" "Round trips for far lines that runahead had found",
     LineTrips "line_trips" "Round trips for a far line that was missed with no runahead",
     VoteTrips "vote_trips" "Round trips for the votes on a chunk",
-    WalkedLines "walked_lines" "Far lines that walkers have asked for",
     FollowedLoads "followed_loads" "Loads of hot words whose values were followed",
     Claims "claims" "Lines that were fetched just before their use, since chunks had kept failing for them",
     LineRecalls "line_recalls" "Lines that their homes asked to have back",

@@ -25,7 +25,6 @@ heuristics! {
     Runahead "runahead" "A copy of a waiting vCPU runs on, to find its next misses",
     DeepRunahead "deep-runahead" "A vCPU that misses lines often runs far ahead, and requests them in batches",
     Sweep "sweep" "What an array of pointers leads to is requested while a lone thread goes through the array",
-    Walkers "walkers" "Copies of a vCPU whose misses depend on each other follow its next chains, all in step",
     RemoteRunahead "remote-runahead" "A gathered thread's lines are found by a copy of it on another node",
     Splitting "splitting" "A page that a program keeps fighting for is served by the line and the word",
     DmaPrefetch "dma-prefetch" "The pages of a device's next requests are requested ahead of need",

@@ -56,7 +56,7 @@ struct BufferedLine {
 pub(crate) struct Content {
     pub frame: LineFrame,
     /// Whether that is a copy which has been written. Any other may be the guest's, or may stand for many lines.
-    pub(super) is_writable: bool,
+    is_writable: bool,
 }
 
 /// The slot that would take a line.

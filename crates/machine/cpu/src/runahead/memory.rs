@@ -63,9 +63,6 @@ impl Mmu<'_> {
 
     #[inline(always)]
     pub(crate) fn find_ahead(&mut self, address: u64, access: Access) -> Result<Found, Obstacle> {
-        if self.speculation().crowd.is_some() {
-            return self.find_for_walker(address, access);
-        }
         let buffer = &mut self.speculation().buffer;
         let place = match buffer.line(address, access) {
             Ok(line) => return Ok(Found::Line(line)),
@@ -178,7 +175,7 @@ impl Mmu<'_> {
         }
     }
 
-    pub(super) fn show_copy(&mut self, address: u64, copy: Frame) -> Found {
+    fn show_copy(&mut self, address: u64, copy: Frame) -> Found {
         self.tlb.show_copy(address & !(PAGE_BYTES as u64 - 1), copy, self.reach);
         Found::Page(copy)
     }

@@ -19,7 +19,6 @@ mod sites;
 mod speculation;
 mod stride;
 mod sweep;
-mod walkers;
 
 use std::mem;
 use std::ops::RangeInclusive;
@@ -44,7 +43,6 @@ pub(crate) use speculation::Speculation;
 use stride::Stride;
 pub use stride::{Findings, Limits};
 pub use sweep::{Sweep, Swept};
-pub use walkers::Walkers;
 
 /// A pass ends when it has run so long without touching a new line of a page that the node lacks.
 const DRY_INSTRUCTIONS: u64 = 48_000;
@@ -102,8 +100,6 @@ pub struct Guessed {
 ///
 /// From the start of a pass to the end of its last round it takes up to 1.3 MiB, and otherwise a few kilobytes.
 pub struct Runahead {
-    /// A round of theirs that is due runs in the place of a pass.
-    pub walkers: Walkers,
     options: RunaheadOptions,
     policy: Policy,
     sites: Sites,
@@ -127,8 +123,8 @@ impl Runahead {
     /// One that has nothing to do.
     pub fn new(options: RunaheadOptions) -> Self {
         let (policy, sites, hart) = (Policy::default(), Sites::default(), Hart::new(VcpuId(0)));
-        let (walkers, speculation, began, instructions) = Default::default();
-        Self { walkers, options, policy, sites, hart, speculation, stage: Stage::Over, began, instructions }
+        let (speculation, began, instructions) = Default::default();
+        Self { options, policy, sites, hart, speculation, stage: Stage::Over, began, instructions }
     }
 
     /// The real hart must wait for a line, which costs as much as so many instructions. Returns a plan for the next pass, if
@@ -228,10 +224,6 @@ impl Runahead {
 
     /// As [`run_ahead`], on any core. The core's own hart is set aside meanwhile.
     pub fn run_on(&mut self, core: &mut impl Core, limit_instructions: u64, attention: &AtomicBool) -> bool {
-        if self.walkers.is_due() {
-            self.instructions += self.walkers.run_round(core);
-            return true;
-        }
         let Some(speculation) = self.speculation.take() else { return true };
         let Assist { hart, tlb, .. } = core.assist();
         mem::swap(hart, &mut self.hart);

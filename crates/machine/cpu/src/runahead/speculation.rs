@@ -11,7 +11,6 @@ use super::buffer::{Content, MOST_LINES, Origin, StoreBuffer, Vacancy};
 use super::policy::Guess;
 use super::resumption::{Miss, Resumptions};
 use super::sites::Sites;
-use super::walkers::CrowdMemory;
 use super::{Guessed, Want};
 use crate::{Exit, Hart};
 
@@ -28,8 +27,6 @@ static SPARE: Mutex<Vec<(ThreadId, Box<Speculation>)>> = Mutex::new(Vec::new());
 #[derive(Default)]
 pub(crate) struct Speculation {
     pub(super) buffer: StoreBuffer,
-    /// It takes the buffer's place while [walkers](super::walkers) run.
-    pub(super) crowd: Option<Box<CrowdMemory>>,
     pub(super) wanted: Vec<Want>,
     wanted_pages: Vec<PageNumber>,
     /// With this, the pass is [limited](super::Limits). It ends at so many guesses, which it keeps, and it has no resumptions.

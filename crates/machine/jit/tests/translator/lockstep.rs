@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicBool;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use spanvm_cpu::{AccessFault, Company, Exit, Hart, Interrupt, Links, Runahead, RunaheadOptions, Tlb};
+use spanvm_cpu::{AccessFault, Company, Exit, Hart, Interrupt, Links, Tlb};
 use spanvm_jit::{MOST_OVERRUN, Translator};
 use spanvm_memory::LineCache;
 use spanvm_units::{Access, PageNumber, VcpuId};
@@ -35,7 +35,6 @@ pub struct Lockstep<'a> {
     missed_at: Option<u64>,
     meddler: Option<Meddler<'a>>,
     links: Option<Links>,
-    walkers: Option<Runahead>,
     pub linked_lines: u64,
     pub misses: u64,
     pub exits: u64,
@@ -47,7 +46,7 @@ impl<'a> Lockstep<'a> {
         let [translated, oracle] =
             [(); 2].map(|()| Side { hart: hart.clone(), tlb: Tlb::new(), ram: Ram::new(end) });
         let random = ChaCha8Rng::seed_from_u64(seed);
-        let (missed_at, meddler, links, walkers, linked_lines, misses, exits) = Default::default();
+        let (missed_at, meddler, links, linked_lines, misses, exits) = Default::default();
         Self {
             translator,
             translated,
@@ -56,7 +55,6 @@ impl<'a> Lockstep<'a> {
             missed_at,
             meddler,
             links,
-            walkers,
             linked_lines,
             misses,
             exits,
@@ -82,11 +80,6 @@ impl<'a> Lockstep<'a> {
     /// Has the translated hart traced now and then, and given what links lead to at its misses.
     pub fn follow_links(&mut self) {
         self.links = Some(Links::default());
-    }
-
-    /// Has walkers run at the translated hart's misses.
-    pub fn start_walkers(&mut self) {
-        self.walkers = Some(Runahead::new(RunaheadOptions::default()));
     }
 
     pub fn line_misses(&self) -> u64 {
@@ -163,13 +156,7 @@ impl<'a> Lockstep<'a> {
         self.exits += 1;
         let Side { tlb, ram, hart } = &mut self.translated;
         if let Exit::Miss { page, access } = exit {
-            match &mut self.walkers {
-                Some(runahead) => {
-                    let machine = (self.translator, &*hart, &mut *tlb, &mut *ram);
-                    self.linked_lines += crate::walkers::handle_miss(runahead, machine, (page, access));
-                }
-                None => ram.grant(tlb, page, access),
-            }
+            ram.grant(tlb, page, access);
             if let Some(links) = &mut self.links {
                 links.handle_round_trip();
                 if let Company::Item(wanted) | Company::Window(wanted) =

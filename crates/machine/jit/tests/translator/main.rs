@@ -24,4 +24,3 @@ mod same_state;
 mod superpages;
 mod sweep;
 mod trial;
-mod walkers;

@@ -199,7 +199,6 @@ impl Chunker {
 
     pub fn sweep(&mut self, now: Duration) {
         self.links.handle_sweep(self.lines.cache());
-        self.runahead.walkers.handle_sweep(self.lines.cache());
         self.lines.sweep();
         self.swept_at = (now, self.coordinator.requests());
     }

@@ -63,18 +63,10 @@ pub(super) fn handle_sampled_hit(guest: &Dispatcher, history: &mut History, line
     grains.of(line.page()) == Grain::Page
 }
 
-/// Requests a page, even if it is contested.
-pub(super) fn fetch_to_read(guest: &Dispatcher, page: PageNumber) {
-    guest.node.count(Count::RunaheadPages, request(guest, (page, Access::Read)).into());
-}
-
 /// Says whether the page is now on its way.
 fn prefetch(guest: &Dispatcher, guess @ (page, _): Guess) -> bool {
-    guest.node.is_ram(page) && !guest.node.policy.is_contested(page) && request(guest, guess)
-}
-
-fn request(guest: &Dispatcher, guess @ (page, _): Guess) -> bool {
     guest.node.is_ram(page)
+        && !guest.node.policy.is_contested(page)
         && !guest.memory.is_leased(&guest.node, guess)
         && guest.memory(|memory| memory.prefetch(guess))
 }

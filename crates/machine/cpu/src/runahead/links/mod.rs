@@ -169,21 +169,6 @@ impl Links {
         })
     }
 
-    /// Walkers have missed some lines. Returns the rest of their items.
-    pub fn complete(
-        &mut self,
-        hart: &Hart,
-        tlb: &mut Tlb,
-        bus: &mut impl Bus,
-        misses: &[Guessed],
-    ) -> Vec<Want> {
-        self.find(hart, tlb, bus, false, |finder| {
-            for &Guessed { pc, address, .. } in misses {
-                finder.shapes.site_at(pc).map(|site| finder.want_item(Item { address, site, odds: 1.0 }));
-            }
-        })
-    }
-
     /// Whether there are links to [follow](Self::follow), once what was last wanted has come.
     pub fn awaits_items(&self) -> bool {
         !self.awaited.is_empty()

@@ -6,12 +6,9 @@
 //!  |  +--- a miss at a scan's border ---------------------------------+ |
 //!  +-------------------- nothing is left to find, or others wait -------+
 //! ```
-//!
-//! Where misses keep coming alone, a round of walkers takes the place of the pass. It needs no stage, since its lines go with the miss.
 
 use spanvm_cpu::{Company, Findings, Want};
 use spanvm_policy::Heuristic;
-use spanvm_profile::Count;
 use spanvm_units::{Access, LineNumber, PageNumber, Rights};
 
 use super::{ChunkBus, Need, Run};
@@ -49,10 +46,6 @@ impl Run<'_> {
         };
         let run = self.lines_of_run(line);
         let cost = cost.filter(|_| !self.chunk.is_ending && self.chunk.claims.is_empty());
-        if cost.is_some() && run.is_empty() && self.is_round_due(line) {
-            lines.push(missed);
-            return self.run_walkers(lines);
-        }
         if let Some(limits) =
             cost.and_then(|_| self.planner.handle_miss(&self.chunk.hart, self.bus.lines.cache()))
         {
@@ -79,7 +72,6 @@ impl Run<'_> {
         let is_trail = self.planner.handle_pass(&findings, self.bus.lines.cache());
         let Findings { wanted, guesses, .. } = findings;
         self.chunk.stage = Stage::Fetching { is_deep: is_trail };
-        self.runahead.walkers.handle_finds(guesses.len());
         self.bus.buy_input(&wanted, guesses.last().filter(|_| is_trail).map(|last| last.line));
         let mut lines = self.far_lines(&wanted);
         if is_trail {
@@ -117,7 +109,6 @@ impl Run<'_> {
 
     fn fetch_window(&mut self, wanted: &[Want], missed: (LineNumber, Access)) -> Need {
         (*self.end_of_trail, self.chunk.stage) = (None, Stage::Fetching { is_deep: true });
-        self.runahead.walkers.handle_finds(wanted.len());
         self.bus.guest.node.policy.grains.on_items(wanted.iter().filter_map(Want::line));
         let mut lines = self.far_lines(wanted);
         lines.push(missed);
@@ -143,42 +134,6 @@ impl Run<'_> {
             self.bus.streams.handle_miss(missed).filter(|&line| !self.bus.lines.cache().foresee(line));
         let rented = absent.filter(|line| prefetch::is_rented(self.bus.guest, line.page()));
         rented.map(|line| (line, Access::Read)).collect()
-    }
-
-    fn is_round_due(&mut self, missed: LineNumber) -> bool {
-        self.bus.guest.node.policy.uses(Heuristic::Walkers)
-            && self.runahead.walkers.handle_miss(
-                &self.chunk.hart,
-                self.tlb,
-                missed.page(),
-                self.bus.lines.cache(),
-            )
-    }
-
-    /// The walkers' lines go with the real hart's `own`.
-    fn run_walkers(&mut self, own: Lines) -> Need {
-        let wanted = self.guessing(|run| {
-            run.executor.run_ahead(run.runahead, run.tlb, &mut run.bus);
-            let Findings { wanted, guesses, .. } = run.runahead.walkers.take_findings();
-            [wanted, run.links.complete(&run.chunk.hart, run.tlb, &mut run.bus, &guesses)].concat()
-        });
-        let (guest, mut lines) = (self.bus.guest, Lines::new());
-        for want in wanted {
-            // Unlike a pass, a walker can only wait. So it gets even a page that others fight for.
-            match want {
-                Want::Line(line, access) if prefetch::is_rented(guest, line.page()) => {
-                    lines.push((line, access))
-                }
-                Want::Line(line, _) => prefetch::fetch_to_read(guest, line.page()),
-                Want::Page(page, _) => prefetch::fetch_to_read(guest, page),
-            }
-        }
-        self.bus.guest.node.count(Count::WalkedLines, lines.len() as u64);
-        lines.extend(own);
-        match self.runahead.walkers.needs_room(self.bus.lines.cache()) {
-            true => Need::Trail(lines),
-            false => Need::Lines(lines),
-        }
     }
 
     /// Pages that should come whole are prefetched.
