@@ -6,11 +6,8 @@
 //! - A pass wants lines whose predecessors the chunk has used.
 //! - A pass wants several lines of one page, close together. Threads that take an array's items in turn show only this.
 //! - Pass after pass ends at a guess of the next line. That array leads to the input, as a deque's map does.
-//!
-//! Where no pass runs, as between system calls, misses that follow each other upwards are a *run*, whose next lines come with them.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 
 use spanvm_units::{LineNumber, PAGE_LINES, PageNumber};
 
@@ -22,11 +19,6 @@ const RECENT_PAGES: usize = 64;
 const MOST_DENSE_PAGES_PER_PASS: usize = 4;
 /// The last guesses of two passes are in one array if the second is at most so many lines further.
 const LONGEST_STEP_LINES: u64 = PAGE_LINES as u64;
-/// A miss continues a run if it is less than so many lines beyond what that has fetched.
-const LONGEST_GAP_LINES: u64 = 6;
-const MOST_RUNS: usize = 24;
-/// How many lines come with a run's misses, from its second on. That one may only be the rest of an item.
-const RUN_LINES: [u64; 5] = [0, 6, 24, 64, 128];
 
 /// One vCPU's streams.
 #[derive(Default)]
@@ -38,29 +30,9 @@ pub struct LineStreams {
     last_guess: Option<LineNumber>,
     /// The next page of the array that has ended passes.
     next_vital_page: Option<PageNumber>,
-    /// The latest comes first.
-    runs: VecDeque<Run>,
-}
-
-struct Run {
-    /// From its last miss to the end of what came with that.
-    lines: Range<u64>,
-    misses: usize,
 }
 
 impl LineStreams {
-    /// The chunk has missed a line. Returns those that a run is about to come to.
-    pub fn handle_miss(&mut self, line: LineNumber) -> impl Iterator<Item = LineNumber> + use<> {
-        let leads_here =
-            |run: &Run| (run.lines.start + 1..run.lines.end + LONGEST_GAP_LINES).contains(&line.0);
-        let run = self.runs.iter().position(leads_here).and_then(|position| self.runs.remove(position));
-        let ahead = run.as_ref().map_or(0, |run| RUN_LINES[run.misses.min(RUN_LINES.len()) - 1]);
-        let (end, misses) = (line.0 + 1 + ahead, run.map_or(1, |run| run.misses + 1));
-        self.runs.truncate(MOST_RUNS - 1);
-        self.runs.push_front(Run { lines: line.0..end, misses });
-        (line.0 + 1..end).map(LineNumber)
-    }
-
     /// A pass wants to read these lines, in this order. Returns the pages that streams are about to read.
     pub fn handle_reads(
         &mut self,
@@ -140,24 +112,6 @@ mod tests {
         assert_eq!(streams.handle_use(PageNumber(9)).count(), 0);
         assert_eq!(streams.handle_use(PageNumber(10)).next(), Some(PageNumber(11)));
         assert_eq!(streams.handle_use(PageNumber(11)).last(), Some(PageNumber(11 + PAGES_AHEAD)));
-    }
-
-    #[test]
-    fn interleaved_runs_with_gaps_miss_seldom_and_scattered_items_bring_nothing() {
-        let (mut streams, mut fetched) = (LineStreams::default(), std::collections::BTreeSet::new());
-        let lines = (0..1000).flat_map(|step| (0..8).map(move |run| LineNumber(run * 100_000 + step * 3)));
-        let misses = lines.filter(|&line| {
-            fetched.insert(line) && {
-                fetched.extend(streams.handle_miss(line));
-                true
-            }
-        });
-        assert!(misses.count() < 8 * 30);
-        let items = (0..1000).map(|number| 1_000_000 + number * 40_503 % 1_000_000);
-        assert_eq!(
-            items.flat_map(|it| [it, it + 1]).flat_map(|it| streams.handle_miss(LineNumber(it))).count(),
-            0
-        );
     }
 
     #[test]

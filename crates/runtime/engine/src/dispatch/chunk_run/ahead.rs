@@ -44,19 +44,13 @@ impl Run<'_> {
                 next.map(|next| (next, Access::Read)).into_iter().collect()
             }
         };
-        let run = self.lines_of_run(line);
         let cost = cost.filter(|_| !self.chunk.is_ending && self.chunk.claims.is_empty());
         if let Some(limits) =
             cost.and_then(|_| self.planner.handle_miss(&self.chunk.hart, self.bus.lines.cache()))
         {
             self.runahead.start_within(&self.chunk.hart, limits, self.links.border(), *self.end_of_trail);
-            let mut need = self.run_ahead(missed);
-            if let Need::Lines(lines) = &mut need {
-                lines.splice(..0, run);
-            }
-            return need;
+            return self.run_ahead(missed);
         }
-        lines.extend(run);
         // The last gets a way for sure.
         lines.push(missed);
         Need::Lines(lines)
@@ -123,17 +117,6 @@ impl Run<'_> {
         {
             undo.pages().skip(HOT_PAGES).for_each(|page| grains.on_scattered_write(page));
         }
-    }
-
-    /// Those that should come with a miss, if it is one of several that follow each other upwards.
-    fn lines_of_run(&mut self, missed: LineNumber) -> Lines {
-        if !self.bus.guest.node.policy.uses(Heuristic::StridePrefetch) {
-            return Lines::new();
-        }
-        let absent =
-            self.bus.streams.handle_miss(missed).filter(|&line| !self.bus.lines.cache().foresee(line));
-        let rented = absent.filter(|line| prefetch::is_rented(self.bus.guest, line.page()));
-        rented.map(|line| (line, Access::Read)).collect()
     }
 
     /// Pages that should come whole are prefetched.
