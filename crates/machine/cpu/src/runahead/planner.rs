@@ -50,7 +50,7 @@ const MOST_DOUBLINGS: u32 = 5;
 const TRAIL_INSTRUCTIONS: u64 = 24_000;
 const TRAIL_LINES: usize = 32;
 /// With all that it leads to, it should take between so many lines, and no more than a part of the cache.
-const LEAST_BUDGET_LINES: usize = 1024;
+const LEAST_BUDGET_LINES: usize = 512;
 const MOST_BUDGET_LINES: usize = 6144;
 const WAYS_PER_BUDGET_LINE: usize = 3;
 const MOST_LINES_PER_GUESS: f32 = 6.0;
