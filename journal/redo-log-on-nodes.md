@@ -61,3 +61,6 @@ Then `guest/ballast 1` filled 1 GiB with words that do not repeat, on four local
 | From `spanvm resume` to new output | 1.8, 1.7, 2.0 s |
 
 So the fill drove the disk at 39 to 44% of its speed, and was bound by the four cores. A byte of guest memory costs three of log: its delta, its parity's, and half of both again for the sweep.
+
+`idba_ud` with k = 31 on the first 600 kb of H. pylori, on five local nodes of 176 MiB that shared four cores, took 18.8, 20.4 and 21.0 s without a log, and 20.8, 20.4 and 21.0 s with one, alternately.
+That is far smaller than the main job. With all nodes killed three times it took 31.6 s, and its contigs held the same 99.42% of the genome's 31-mers.
