@@ -3,7 +3,8 @@
 //! 1. A word that another has changed under a chunk is *hot*. Its loads are followed, since it may only be a counter.
 //! 2. A hot word that fails chunks in a row is *claimed*. It is fetched just before its use, which gets a short chunk of its own.
 //! 3. Chunks that fail in a row get shorter.
-//! 4. In the end the vCPU asks for a whole page, which it is sure to get.
+//! 4. After ten failures in a row the vCPU has a *spell* on whole pages, which it is sure to get. The first is one instruction
+//!    long. Until chunks get somewhere again, each is twice as long as the last, and two failures lead to the next.
 
 use std::time::Duration;
 
@@ -16,6 +17,9 @@ const IN_LOCK_CHUNK_INSTRUCTIONS: u64 = 2_000;
 const GROWTH: u64 = 8;
 const FAILURES_BEFORE_SHRINKING: u32 = 2;
 const FAILURES_BEFORE_PAGE: u32 = 10;
+const FAILURES_BETWEEN_SPELLS: u32 = 2;
+/// In instructions that miss a line.
+const LONGEST_SPELL: u32 = 256;
 const FAILURES_BEFORE_CLAIM: u8 = 3;
 /// For how long after its last failure a word is claimed, and hot.
 const CLAIMED_FOR: Duration = Duration::from_millis(100);
@@ -28,6 +32,9 @@ pub struct Conflicts {
     lines: FxHashMap<LineNumber, Trouble>,
     chunk_instructions: u64,
     failures_in_a_row: u32,
+    /// How long the next spell is, and how much is left of this one.
+    next_spell: u32,
+    spell_left: u32,
     fell_back_at: Option<u64>,
 }
 
@@ -45,6 +52,8 @@ impl Default for Conflicts {
             lines: FxHashMap::default(),
             chunk_instructions: LONGEST_CHUNK_INSTRUCTIONS,
             failures_in_a_row: 0,
+            next_spell: 1,
+            spell_left: 0,
             fell_back_at: None,
         }
     }
@@ -93,7 +102,7 @@ impl Conflicts {
 
     /// A chunk has committed some instructions.
     pub fn on_commit(&mut self, now: Duration) {
-        self.failures_in_a_row = 0;
+        (self.failures_in_a_row, self.next_spell) = (0, (self.next_spell * 3 / 4).max(1));
         self.chunk_instructions = LONGEST_CHUNK_INSTRUCTIONS.min(GROWTH * self.chunk_instructions);
         self.lines.retain(|_, trouble| {
             if now >= trouble.failed_at + CLAIMED_FOR {
@@ -120,7 +129,11 @@ impl Conflicts {
     /// instruction's misses, since a chunk would give up the pages that it has got so far.
     pub fn falls_back(&mut self, retired: u64) -> bool {
         if self.is_stuck() {
-            (self.failures_in_a_row, self.fell_back_at) = (0, Some(retired));
+            self.failures_in_a_row = FAILURES_BEFORE_PAGE - FAILURES_BETWEEN_SPELLS;
+            (self.spell_left, self.next_spell) = (self.next_spell, LONGEST_SPELL.min(2 * self.next_spell));
+        }
+        if self.fell_back_at != Some(retired) && self.spell_left > 0 {
+            (self.spell_left, self.fell_back_at) = (self.spell_left - 1, Some(retired));
         }
         self.fell_back_at == Some(retired)
     }

@@ -19,3 +19,32 @@ fn only_failures_in_a_row_claim_a_word() {
     };
     assert!(is_claimed(false) && !is_claimed(true));
 }
+
+/// Counts the chunks that fail before each of so many accesses, if none can commit.
+fn failures_before_accesses(conflicts: &mut Conflicts, accesses: std::ops::Range<u64>) -> Vec<u32> {
+    let failures_before = |retired| {
+        let mut failures = 0;
+        while !conflicts.falls_back(retired) {
+            conflicts.on_failure(0);
+            failures += 1;
+        }
+        assert!(conflicts.falls_back(retired), "an instruction gets all of its pages");
+        failures
+    };
+    accesses.map(failures_before).collect()
+}
+
+#[test]
+fn thread_whose_chunks_all_fail_waits_for_few_of_them() {
+    let failures = failures_before_accesses(&mut Conflicts::default(), 0..10_000);
+    assert_eq!(failures[..8], [10, 2, 0, 2, 0, 0, 0, 2]);
+    assert!(failures.iter().sum::<u32>() < 120);
+}
+
+#[test]
+fn spells_on_pages_shorten_again_as_chunks_commit() {
+    let mut conflicts = Conflicts::default();
+    failures_before_accesses(&mut conflicts, 0..255);
+    (0..20).for_each(|_| conflicts.on_commit(Duration::ZERO));
+    assert_eq!(failures_before_accesses(&mut conflicts, 255..258), [10, 2, 0]);
+}
