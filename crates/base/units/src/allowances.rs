@@ -31,7 +31,7 @@ pub fn line_cache_lines(budget_bytes: usize, vcpus: usize) -> usize {
 /// A vCPU's chunks keep so many lines for each of those. Their TLB has one entry for so many of its own.
 pub const PEEKED_PER_OWNED_LINE: usize = 4;
 /// See [`PEEKED_PER_OWNED_LINE`].
-pub const TLB_ENTRIES_PER_CHUNK_ENTRY: usize = 4;
+pub const TLB_ENTRIES_PER_CHUNK_ENTRY: usize = 2;
 
 /// How many scouts a guest can use: one for each of its busy threads.
 pub fn useful_scouts(vcpus: usize) -> usize {

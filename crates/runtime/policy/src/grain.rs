@@ -9,6 +9,7 @@
 //! never pays enough for any page, while stacks, hot words and whatever is read in order soon do.
 //!
 //! With chunks only reading pays rent. A page that is written is bought when its home [calls it a vCPU's own](crate::Users).
+//! A [quiet region](crate::regions) has paid for all of its pages.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU16, AtomicU64};
@@ -20,7 +21,7 @@ use spanvm_units::{Access, GuestTime, LINE_BYTES, LineNumber, PAGE_BYTES, PageNu
 use crate::regions::{Regions, adjust};
 use crate::scatter::Scatter;
 use crate::splitting::Splits;
-use crate::{Renting, Users};
+use crate::{Heuristic, Renting, Switches, Users};
 
 /// The price of a page, in lines.
 const PRICE: u16 = 12;
@@ -113,6 +114,7 @@ pub struct Grains {
     pub(crate) is_gathered: bool,
     /// Whether any vCPU is known to have run a program.
     pub(crate) has_programs: AtomicBool,
+    copies_quiet_regions: bool,
     window_fetches: u64,
     fetches: Fetches,
     /// Whether any page is rented.
@@ -143,6 +145,7 @@ impl Grains {
             rents: sparse_table(count.min(window_fetches * RENTS_PER_WINDOW_FETCH)),
             is_gathered: false,
             has_programs: false.into(),
+            copies_quiet_regions: false,
             regions: Regions::new(if usage.are_in_chunks() { ram_pages } else { 0 }),
             scatter: Scatter::new(cache_pages),
             users: if usage.are_in_chunks() { Users::new(count, ram_pages) } else { Users::default() },
@@ -155,6 +158,9 @@ impl Grains {
 
     /// The cache has given a page up for want of room, or for its own lines.
     pub fn on_loss(&self, page: PageNumber) {
+        if self.state(page) == BOUGHT {
+            self.regions.end_quiet(page);
+        }
         self.set(page, LOST);
     }
 
@@ -289,7 +295,7 @@ impl Grains {
         lines
             .iter()
             .step_by(FINDS_PER_PAYMENT.into())
-            .for_each(|(line, _)| self.regions.handle_fetch(line.page()));
+            .for_each(|&(line, access)| self.regions.handle_fetch(line, access));
     }
 
     /// About how many pages those have lately come from.
@@ -326,6 +332,12 @@ impl Grains {
         self.regions.handle_write(page);
     }
 
+    /// At a cut, the cache could have so many pages. If that is about enough for all quiet regions, they are copied.
+    pub fn on_room(&mut self, pages: usize, switches: Switches) {
+        let do_fit = self.regions.only_read_pages() <= pages + pages / 4;
+        self.copies_quiet_regions = do_fit && self.are_far() && switches.is_on(Heuristic::QuietCopies);
+    }
+
     /// Time has passed.
     pub fn on_time(&self, now: Duration, is_gathered: bool) {
         self.regions.handle_time(now);
@@ -358,6 +370,10 @@ impl Grains {
         else {
             return false;
         };
+        if self.copies_quiet_regions && self.regions.is_quiet(page) {
+            self.set(page, BOUGHT);
+            return true;
+        }
         let (old, fetches) = (entry.load(Relaxed), self.fetches.0.load(Relaxed));
         let window = ((fetches / self.window_fetches) as u16) << RENT_BITS;
         let paid = rent + if (old ^ window) >> RENT_BITS == 0 { old - window } else { 0 };

@@ -4,6 +4,7 @@
 //!   just because the node happens to have it, as it does after the kernel has cleared it.
 //! - Homes have called several pages of a *private* region this node's own. It is most likely a thread's heap, and the rest come whole.
 //! - Scans find the items of a *table* all over it. Batch after batch of a lone thread names its pages, which are still not worth having.
+//! - The node has fetched as many lines of a *quiet* region as all of its pages would cost, and has seen no write meanwhile. Copies pay there.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize};
@@ -11,7 +12,7 @@ use std::time::Duration;
 
 use bytemuck::Zeroable;
 use spanvm_memory::sparse_table;
-use spanvm_units::PageNumber;
+use spanvm_units::{Access, LineNumber, PageNumber};
 
 pub(crate) const REGION_PAGES: usize = 512;
 /// A region is scattered while so many of its lines count as written. The counts are halved every second.
@@ -24,12 +25,18 @@ const PRIVATE: u8 = 48;
 const MOST_PRIVACY: u8 = 64;
 /// A region is a table while so many of its items count as found. Those counts are halved every second too.
 const LEAST_ITEMS: u8 = 16;
+/// A region is quiet after so many reads in a row, of which one in so many that are sampled is counted.
+const QUIET_READS: u8 = 96;
+const SAMPLES_PER_READ: u64 = 8;
+const LIKELY_QUIET_READS: u8 = 8;
 
 #[derive(Default)]
 pub(crate) struct Regions {
     regions: Box<[Region]>,
     /// From how many a line was fetched in the last second.
     used: AtomicUsize,
+    /// How many of those were likely to become quiet.
+    only_read: AtomicUsize,
     aged_at_s: AtomicU64,
 }
 
@@ -38,6 +45,7 @@ struct Region {
     writes: AtomicU8,
     privacy: AtomicU8,
     items: AtomicU8,
+    reads_in_a_row: AtomicU8,
     /// Whether a line has been fetched in this second.
     is_used: AtomicBool,
 }
@@ -49,10 +57,16 @@ impl Regions {
 
     pub fn handle_write(&self, page: PageNumber) {
         self.of(page).inspect(|region| adjust(&region.writes, |writes| writes.saturating_add(1)));
+        self.end_quiet(page);
     }
 
-    pub fn handle_fetch(&self, page: PageNumber) {
-        let Some(region) = self.of(page) else { return };
+    pub fn handle_fetch(&self, line: LineNumber, access: Access) {
+        let Some(region) = self.of(line.page()) else { return };
+        if access == Access::Write {
+            self.end_quiet(line.page());
+        } else if line.0.is_multiple_of(SAMPLES_PER_READ) && region.writes.load(Relaxed) == 0 {
+            adjust(&region.reads_in_a_row, |reads| QUIET_READS.min(reads + 1));
+        }
         adjust(&region.privacy, |privacy| privacy.saturating_sub(1));
         if !region.is_used.load(Relaxed) {
             region.is_used.store(true, Relaxed);
@@ -76,10 +90,19 @@ impl Regions {
 
     pub fn handle_rivals_recall(&self, page: PageNumber) {
         self.of(page).inspect(|it| adjust(&it.privacy, |privacy| privacy.saturating_sub(PRIVACY_PER_RECALL)));
+        self.end_quiet(page);
+    }
+
+    pub fn end_quiet(&self, page: PageNumber) {
+        self.of(page).inspect(|region| adjust(&region.reads_in_a_row, |_| 0));
     }
 
     pub fn used_pages(&self) -> usize {
         self.used.load(Relaxed) * REGION_PAGES
+    }
+
+    pub fn only_read_pages(&self) -> usize {
+        self.only_read.load(Relaxed) * REGION_PAGES
     }
 
     #[inline]
@@ -92,10 +115,19 @@ impl Regions {
         self.of(page).is_some_and(|region| region.privacy.load(Relaxed) >= PRIVATE)
     }
 
+    #[inline]
+    pub fn is_quiet(&self, page: PageNumber) -> bool {
+        self.of(page).is_some_and(|region| region.reads_in_a_row.load(Relaxed) >= QUIET_READS)
+    }
+
     pub fn handle_time(&self, now: Duration) {
         if self.aged_at_s.load(Relaxed) < now.as_secs()
             && self.aged_at_s.fetch_max(now.as_secs(), Relaxed) < now.as_secs()
         {
+            let only_read = self.regions.iter().filter(|region| {
+                region.is_used.load(Relaxed) && region.reads_in_a_row.load(Relaxed) >= LIKELY_QUIET_READS
+            });
+            self.only_read.store(only_read.count(), Relaxed);
             self.used.store(self.regions.iter().filter(|region| region.age()).count(), Relaxed);
         }
     }

@@ -398,6 +398,7 @@ impl Dispatcher {
             (self.memory.cache_pages(node, written_lines), node.kernel_node() == Some(node.id));
         let is_output_pressing =
             self.devices.as_mut().is_some_and(|devices| devices.is_output_pressing(node));
+        self.node.policy.grains.on_room(pages.room, self.node.cx.switches);
         let report = self.node.policy.placer.on_cut(now, pages, has_vcpus, self.devices.is_some());
         let is_repairing = self.node.is_protected() && !self.checkpoints.is_whole();
         let expects_programs = self.vcpus.iter_mut().any(|state| state.cpu().pc.cast_signed() < 0);

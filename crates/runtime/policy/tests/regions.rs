@@ -1,0 +1,46 @@
+//! When a node copies a region of far pages.
+
+use std::time::Duration;
+
+use spanvm_policy::{Grain, Grains, LineUse, Policy, Switches, Tally};
+use spanvm_units::{Access, LineNumber, PAGE_LINES, PageNumber};
+
+const REGION_PAGES: u32 = 512;
+const TABLE_PAGES: u32 = 8 * REGION_PAGES;
+
+/// A spread node with room for so many pages, which has fetched every eighth line of a table once.
+fn after_reading(room_pages: u32) -> Grains {
+    let mut policy = Policy::default();
+    policy.grains = Grains::new(LineUse::Chunks, 1 << 16, 1 << 16, 256);
+    policy.on_tally(&Tally { has_booted: true, is_busy_with_lines: true, ..Tally::default() });
+    let lines = (0..u64::from(TABLE_PAGES) * PAGE_LINES as u64).step_by(8);
+    policy.grains.on_fetches(&Vec::from_iter(lines.map(|line| (LineNumber(line), Access::Read))));
+    policy.grains.on_time(Duration::from_secs(1), false);
+    policy.grains.on_room(room_pages as usize, Switches::default());
+    policy.grains
+}
+
+fn is_copied_at_a_miss(grains: &Grains, page: u32) -> bool {
+    grains.on_miss(LineNumber(u64::from(page) * PAGE_LINES as u64 + 5));
+    grains.of(PageNumber(page)) == Grain::Page
+}
+
+#[test]
+fn table_that_is_only_read_is_copied_if_it_fits() {
+    assert!(is_copied_at_a_miss(&after_reading(TABLE_PAGES), 700));
+    assert!(!is_copied_at_a_miss(&after_reading(TABLE_PAGES / 2), 700));
+}
+
+#[test]
+fn write_recall_or_eviction_ends_the_copying_of_its_region_alone() {
+    let events: [fn(&Grains, PageNumber); 4] =
+        [Grains::on_far_write, Grains::on_rivals_recall, Grains::on_loss, |grains, page| {
+            grains.on_fetches(&[(page.lines().next().unwrap(), Access::Write)])
+        }];
+    for event in events {
+        let grains = after_reading(TABLE_PAGES);
+        assert!(is_copied_at_a_miss(&grains, 3));
+        event(&grains, PageNumber(3));
+        assert!(!is_copied_at_a_miss(&grains, 100) && is_copied_at_a_miss(&grains, REGION_PAGES + 100));
+    }
+}
