@@ -77,6 +77,7 @@ counts! {
     Promotions "promotions" "Compressed copies that were decompressed to stay",
     CreditedWrites "credited_writes" "First writes to a copy in an epoch that needed no round trip",
     OwnPages "own_pages" "Far pages that came whole, since their home had seen only one vCPU use them",
+    LoopPages "loop_pages" "Pages that a loop of system calls took whole",
     WriteBacks "write_backs" "Copies that were sent home at a cut, and kept",
     SkippedClears "skipped_clears" "Times that a vCPU was about to clear memory, and found its page blank",
     LeaseRequests "lease_requests" "Leases on extents that this node asked for",

@@ -12,6 +12,8 @@ use rustc_hash::FxHashMap;
 use spanvm_units::{LineNumber, Rights, Words};
 
 const LONGEST_CHUNK_INSTRUCTIONS: u64 = 4_000_000;
+/// A vote at ten homes costs about as much as running so many again.
+const LOWEST_CEILING_INSTRUCTIONS: u64 = 150_000;
 const SHORTEST_CHUNK_INSTRUCTIONS: u64 = 64;
 const IN_LOCK_CHUNK_INSTRUCTIONS: u64 = 2_000;
 const GROWTH: u64 = 8;
@@ -31,6 +33,8 @@ const MOST_LINES: usize = 256;
 pub struct Conflicts {
     lines: FxHashMap<LineNumber, Trouble>,
     chunk_instructions: u64,
+    /// The most that a chunk runs, however few have failed in a row.
+    ceiling: u64,
     failures_in_a_row: u32,
     /// How long the next spell is, and how much is left of this one.
     next_spell: u32,
@@ -51,6 +55,7 @@ impl Default for Conflicts {
         Self {
             lines: FxHashMap::default(),
             chunk_instructions: LONGEST_CHUNK_INSTRUCTIONS,
+            ceiling: LONGEST_CHUNK_INSTRUCTIONS,
             failures_in_a_row: 0,
             next_spell: 1,
             spell_left: 0,
@@ -62,7 +67,7 @@ impl Default for Conflicts {
 impl Conflicts {
     /// How long a chunk should be at most, if it `has_claim` or not.
     pub fn chunk_instructions(&self, has_claim: bool) -> u64 {
-        if has_claim { SHORTEST_CHUNK_INSTRUCTIONS } else { self.chunk_instructions }
+        if has_claim { SHORTEST_CHUNK_INSTRUCTIONS } else { self.chunk_instructions.min(self.ceiling) }
     }
 
     /// What a chunk may do to a line without stopping, if that is not everything. A hot word is not readable, and a
@@ -92,6 +97,16 @@ impl Conflicts {
         (trouble.hot, trouble.failed_at) = (trouble.hot | changed, now);
     }
 
+    /// A chunk of so many instructions has been found stale, or has committed. Long ones that others' writes hit by chance
+    /// fail less, and lose less, if they are shorter. The ceiling settles where about one in three fails.
+    pub fn on_verdict(&mut self, instructions: u64, is_stale: bool) {
+        let ceiling = match is_stale {
+            true => self.ceiling.saturating_sub(instructions / 2).min(instructions),
+            false => self.ceiling + instructions / 4,
+        };
+        self.ceiling = ceiling.clamp(LOWEST_CEILING_INSTRUCTIONS, LONGEST_CHUNK_INSTRUCTIONS);
+    }
+
     /// A chunk of so many instructions has been undone, for whatever reason.
     pub fn on_failure(&mut self, instructions: u64) {
         self.failures_in_a_row += 1;
@@ -113,6 +128,11 @@ impl Conflicts {
             }
             now < trouble.failed_at + HOT_FOR
         });
+    }
+
+    /// The vCPU has begun a loop of system calls, whose words are best held plainly.
+    pub fn on_loop(&mut self) {
+        self.lines.clear();
     }
 
     /// That chunk has ended inside a lock, for which others may now wait until another has given it up.

@@ -26,6 +26,7 @@ heuristics! {
     DeepRunahead "deep-runahead" "A vCPU that misses lines often runs far ahead, and requests them in batches",
     Sweep "sweep" "What an array of pointers leads to is requested while a lone thread goes through the array",
     RemoteRunahead "remote-runahead" "A gathered thread's lines are found by a copy of it on another node",
+    CallLoops "call-loops" "A loop of system calls takes its pages whole, and holds the rest of a buffer that stays far",
     QuietCopies "quiet-copies" "Regions of far pages that nobody writes are copied, if all of them fit",
     Splitting "splitting" "A page that a program keeps fighting for is served by the line and the word",
     DmaPrefetch "dma-prefetch" "The pages of a device's next requests are requested ahead of need",

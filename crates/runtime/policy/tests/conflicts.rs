@@ -48,3 +48,21 @@ fn spells_on_pages_shorten_again_as_chunks_commit() {
     (0..20).for_each(|_| conflicts.on_commit(Duration::ZERO));
     assert_eq!(failures_before_accesses(&mut conflicts, 255..258), [10, 2, 0]);
 }
+
+#[test]
+fn chunks_stay_short_while_long_ones_are_hit_by_chance() {
+    let (mut conflicts, longest) = (Conflicts::default(), Conflicts::default().chunk_instructions(false));
+    let mut run = |is_stale| {
+        let instructions = conflicts.chunk_instructions(false);
+        conflicts.on_verdict(instructions, is_stale);
+        if is_stale {
+            conflicts.on_failure(instructions)
+        } else {
+            conflicts.on_commit(Duration::ZERO)
+        }
+        instructions
+    };
+    let lengths = Vec::from_iter((0..40).map(|turn| run(turn % 2 == 0)));
+    assert!(lengths[20..].iter().all(|length| (100_000..longest / 10).contains(length)), "{lengths:?}");
+    assert_eq!((0..20).map(|_| run(false)).last(), Some(longest));
+}

@@ -20,7 +20,7 @@ use std::time::Duration;
 use spanvm_chunks::Coordinator;
 use spanvm_cpu::{Hart, Links, Planner, Runahead, RunaheadOptions};
 use spanvm_memory::{Frame, PageBytes};
-use spanvm_policy::{Conflicts, LineStreams};
+use spanvm_policy::{Calls, Conflicts, LineStreams};
 use spanvm_units::{Access, LineNumber, PageNumber};
 
 pub(crate) use self::peeked::Peeked;
@@ -40,6 +40,7 @@ pub(crate) struct Chunker {
     pub links: Links,
     pub streams: LineStreams,
     pub conflicts: Conflicts,
+    pub calls: Calls,
     pub open: Option<Chunk>,
     pub coordinator: Coordinator,
     /// When the holds that it keeps should end.
@@ -142,6 +143,7 @@ impl Chunker {
             undo,
             runahead,
             conflicts,
+            calls: Calls::default(),
             open,
             coordinator: Coordinator::default(),
             holds_until: Duration::ZERO,

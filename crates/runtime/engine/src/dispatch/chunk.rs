@@ -8,8 +8,8 @@ use spanvm_coherence::HolderId;
 use spanvm_profile::Count;
 use spanvm_units::{Access, LineNumber, NodeId, PageNumber};
 
-use super::Dispatcher;
 use super::chunk_run::{self, Need};
+use super::{Dispatcher, chunk_loop};
 use crate::chunker::{Chunk, Chunker, SIZABLE_INSTRUCTIONS, Sequel, Stage};
 use crate::node::Urgency;
 use crate::vcpus::{Request, VcpuState};
@@ -62,7 +62,10 @@ impl Chunks<'_> {
         }
         match need {
             Need::Core => {}
-            Need::Lines(lines) => self.peek(&lines),
+            Need::Lines(mut lines) => {
+                chunk_loop::peek_ahead(&self.chunker().calls, &mut lines);
+                self.peek(&lines)
+            }
             Need::Trail(lines) => {
                 let now = self.guest.node.host_time();
                 self.chunker().sweep(now);
@@ -100,8 +103,9 @@ impl Chunks<'_> {
     /// Says whether the chunk has ended in a spin already, as it has if it has used no far line.
     fn prepare(&mut self, sequel: Sequel) -> bool {
         let (node, chunker) = (&self.guest.node, self.state.chunker.as_mut().expect("a chunk is open"));
-        let proposals = chunker.lines.proposals(|page| node.view.home_of(page));
+        let mut proposals = chunker.lines.proposals(|page| node.view.home_of(page));
         node.count(Count::UsedLines, proposals.values().map(|it| it.lines().len() as u64).sum());
+        chunk_loop::note_end(node, chunker, sequel, &proposals);
         if sequel == Sequel::Hart
             && chunker.coordinator.holds_all_of(&proposals)
             && node.host_time() < chunker.holds_until
@@ -110,6 +114,9 @@ impl Chunks<'_> {
             node.count(Count::HeldChunks, 1);
             self.ask(|coordinator| coordinator.store(proposals));
             return false;
+        }
+        if sequel == Sequel::Hart && chunk_loop::read_ahead(chunker, &proposals) {
+            proposals = chunker.lines.proposals(|page| node.view.home_of(page));
         }
         self.release();
         let written = proposals.values().flat_map(|proposal| proposal.changes()).filter(|it| it.writes());
@@ -131,7 +138,10 @@ impl Chunks<'_> {
     /// Says whether the chunk has committed, and has ended in a spin.
     fn count_votes(&mut self, sequel: Sequel) -> bool {
         let (node, verdict) = (&self.guest.node, self.coordinator().take_verdict());
-        let commits = matches!(verdict, Verdict::Yes);
+        let (commits, instructions) = (matches!(verdict, Verdict::Yes), self.chunk().instructions());
+        if instructions >= SIZABLE_INSTRUCTIONS && !matches!(verdict, Verdict::Busy) {
+            self.chunker().conflicts.on_verdict(instructions, !commits);
+        }
         match verdict {
             Verdict::Yes => self.end(true),
             Verdict::Busy if self.defer_or_vote_again() => return false,
@@ -141,7 +151,7 @@ impl Chunks<'_> {
             }
             Verdict::Stale(stale) => {
                 node.count(Count::StaleChunks, 1);
-                let (instructions, now) = (self.chunk().instructions(), node.host_time());
+                let now = node.host_time();
                 let Chunker { lines, conflicts, planner, .. } = self.chunker();
                 planner.handle_stale_chunk(instructions);
                 for (line, bytes) in stale.iter().flat_map(Lines::iter) {

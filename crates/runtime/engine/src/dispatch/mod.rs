@@ -5,7 +5,7 @@
 //! | `mod` | Messages from peers, tasks from the scheduler, and time. |
 //! | [`effects`] | What one owner needs of another. |
 //! | [`slice`], [`prefetch`] | A running vCPU's dealings with memory. |
-//! | [`chunk`], [`chunk_run`], [`chunk_audit`] | Programs that use far pages. |
+//! | [`chunk`], [`chunk_run`], [`chunk_loop`], [`chunk_audit`] | Programs that use far pages. |
 //! | [`lending`] | Harts that run their programs away from the kernel's node. |
 //! | [`scouts`] | Remote runahead. |
 //! | [`lifecycle`] | Cuts and views, which concern every owner at once. |
@@ -15,6 +15,7 @@
 
 mod chunk;
 mod chunk_audit;
+mod chunk_loop;
 mod chunk_run;
 mod effects;
 mod inbox;

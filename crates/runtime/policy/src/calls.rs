@@ -1,0 +1,107 @@
+//! A loop of system calls. Each call ends a chunk, so every far page that the loop uses costs it a vote for each lap.
+//!
+//! Such a loop mostly works on data that only it uses for now, as under a reader's lock. So it takes a page whole once two of its
+//! laps have used it. A page that others want back at once is eight times as dear the next time, and so soon stays far.
+//!
+//! A page that its calls write is a *buffer*, which it will read in order. It keeps that whole too, until others want it.
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+use spanvm_units::PageNumber;
+
+/// So many short chunks in a row that end at a trap are a loop.
+const LEAST_LAPS: u32 = 4;
+/// What a page costs at first and at the most, in laps that use it.
+const LEAST_PRICE: u32 = 2;
+const MOST_PRICE: u32 = 8192;
+const PRICE_PER_BOUNCE: u32 = 8;
+/// A page has *bounced* if it is far again within so many instructions.
+const BOUNCE_INSTRUCTIONS: u64 = 4_000_000;
+/// What a page has paid lapses after so many laps without it, as in a large table.
+const LONGEST_GAP_LAPS: u32 = 4;
+const MOST_PAGES: usize = 64;
+/// Most of these are only the kernel's.
+const MOST_BUFFERS: usize = 32;
+
+/// What one vCPU knows of its loop.
+#[derive(Debug, Default)]
+pub struct Calls {
+    laps: u32,
+    laps_in_a_row: u32,
+    pages: FxHashMap<PageNumber, Rent>,
+    buffers: VecDeque<PageNumber>,
+}
+
+#[derive(Debug)]
+struct Rent {
+    paid: u32,
+    price: u32,
+    last_lap: u32,
+    /// The count of instructions when the page was taken, until it is seen far again.
+    taken_at: Option<u64>,
+}
+
+impl Calls {
+    /// Whether the vCPU seems to be in a loop.
+    pub fn are_looping(&self) -> bool {
+        self.laps_in_a_row >= LEAST_LAPS
+    }
+
+    /// A long chunk has committed.
+    pub fn handle_long_chunk(&mut self) {
+        self.laps_in_a_row = 0;
+        self.buffers.clear();
+    }
+
+    /// The vCPU's kernel has missed a page that it would write. Says whether that is a buffer.
+    pub fn handle_kernel_write(&mut self, page: PageNumber) -> bool {
+        if self.are_looping() {
+            self.buffers.retain(|&other| other != page);
+            self.buffers.truncate(MOST_BUFFERS - 1);
+            self.buffers.push_front(page);
+        }
+        self.are_looping()
+    }
+
+    /// Whether the loop's calls have lately written a page.
+    pub fn is_buffer(&self, page: PageNumber) -> bool {
+        self.buffers.contains(&page)
+    }
+
+    /// A short chunk that used some far pages has ended at a trap, after so many instructions of the vCPU's. Returns those to take.
+    pub fn handle_lap(&mut self, pages: impl Iterator<Item = PageNumber>, retired: u64) -> Vec<PageNumber> {
+        (self.laps, self.laps_in_a_row) = (self.laps.wrapping_add(1), self.laps_in_a_row.saturating_add(1));
+        if !self.are_looping() {
+            return Vec::new();
+        }
+        let lap = self.laps;
+        if self.pages.len() >= MOST_PAGES {
+            self.pages.retain(|_, rent| lap.wrapping_sub(rent.last_lap) <= LONGEST_GAP_LAPS);
+        }
+        let first_use =
+            || Rent { paid: 0, price: LEAST_PRICE, last_lap: lap.wrapping_sub(1), taken_at: None };
+        pages.filter(|&page| self.pages.entry(page).or_insert_with(first_use).pay(lap, retired)).collect()
+    }
+}
+
+impl Rent {
+    /// Says whether the page should be taken.
+    fn pay(&mut self, lap: u32, retired: u64) -> bool {
+        let gap = lap.wrapping_sub(std::mem::replace(&mut self.last_lap, lap));
+        if gap == 0 {
+            return false;
+        }
+        if let Some(taken_at) = self.taken_at.take() {
+            let has_bounced = retired.wrapping_sub(taken_at) < BOUNCE_INSTRUCTIONS;
+            self.price =
+                if has_bounced { MOST_PRICE.min(PRICE_PER_BOUNCE * self.price) } else { LEAST_PRICE };
+        }
+        self.paid = if gap <= LONGEST_GAP_LAPS { self.paid + 1 } else { 1 };
+        let is_taken = self.paid >= self.price;
+        if is_taken {
+            (self.paid, self.taken_at) = (0, Some(retired));
+        }
+        is_taken
+    }
+}
