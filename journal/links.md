@@ -54,7 +54,7 @@ trials cost 100,000 misses. For chunks it now costs about 3,000. **That change h
 - **A scan that moved on at the end of its array** dropped the window that the hart was still in. A scan also lost the array's own lines at each sweep. A test found both.
 - **That links had caused a stall in the simulator.** With late faults and few frames, one seed in 120 ran out of time with them, and one in 120 without.
   In the one that was traced, all vCPUs were on a node of eight frames, where no chunk can keep its code and page tables, and each access waited for ten such chunks.
-- **That counting such a false start as five failures would cure it.** Three seeds in 240 still run out of time, so **this is open.** The tests' own seeds pass, but
+- **That counting such a false start as five failures would cure it.** Three seeds in 240 still run out of time, and [the cause was another](progress-in-chunks.md). The tests' own seeds pass, but
   two earlier builds each failed on one of them, and any change of timing can draw another.
 - **Keeping a scan while its lines are used** did nothing for refreshing (80 and 89 MIPS), where 1,450 items a second are still missed. The cause is not known.
 
