@@ -72,7 +72,9 @@ impl FarSteering {
 
     fn choose(&mut self, window: &Tally) -> Option<Course> {
         let lasting = |so_far: u64, goes_on| if goes_on { so_far.saturating_add(window.elapsed) } else { 0 };
-        let has_table = window.is_busy_with_lines && !window.may_fit_one_node();
+        // If one node can hold a table that is only read, then so can each. Copying it takes far longer than a trial.
+        let has_table =
+            window.is_busy_with_lines && (window.is_table_only_read || !window.may_fit_one_node());
         let fights = window.instructions < window.lost_chunks.saturating_mul(INSTRUCTIONS_PER_LOST_CHUNK)
             || window.instructions < window.voted_chunks.saturating_mul(INSTRUCTIONS_PER_VOTE);
         (self.fought_for, self.quiet_for) =

@@ -303,6 +303,11 @@ impl Grains {
         self.regions.used_pages().max(self.scatter.vast_pages().unwrap_or(0)) as u64
     }
 
+    /// Whether most of those are only read.
+    pub fn are_mostly_read(&self) -> bool {
+        self.regions.only_read_pages() > self.regions.used_pages() / 2
+    }
+
     /// Whether the pages that are rented are far, so that programs use them in chunks. Gathered vCPUs own their lines, since
     /// none is recalled, and they have no time to spare for commits.
     pub fn are_far(&self) -> bool {

@@ -103,6 +103,8 @@ pub struct Tally {
     pub is_busy_with_lines: bool,
     /// The most pages that one node has lately fetched lines from.
     pub rented_pages: u64,
+    /// Whether some node only reads most of those.
+    pub is_table_only_read: bool,
     /// How many chunks were undone because of what other vCPUs did.
     pub lost_chunks: u64,
     /// How many were voted on, lost or not.
@@ -214,6 +216,7 @@ impl Tally {
         self.relies_on_lines |= other.relies_on_lines;
         self.is_busy_with_lines |= other.is_busy_with_lines;
         self.rented_pages = self.rented_pages.max(other.rented_pages);
+        self.is_table_only_read |= other.is_table_only_read;
         self.lost_chunks = self.lost_chunks.saturating_add(other.lost_chunks);
         self.voted_chunks = self.voted_chunks.saturating_add(other.voted_chunks);
         self.filled_pages = self.filled_pages.saturating_add(other.filled_pages);

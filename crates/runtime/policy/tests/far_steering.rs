@@ -43,6 +43,12 @@ fn a_table_that_one_node_may_hold_is_left_to_trials() {
 }
 
 #[test]
+fn a_table_that_is_only_read_is_not() {
+    let tally = Tally { rented_pages: 1200, is_table_only_read: true, ..busy() };
+    assert_eq!(FarSteering::default().handle_tally(tally, false), SPREAD);
+}
+
+#[test]
 fn threads_that_fight_are_gathered_for_longer_each_time_until_there_is_peace() {
     let steering = &mut FarSteering::default();
     steering.handle_tally(busy(), false);

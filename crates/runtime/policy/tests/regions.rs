@@ -29,6 +29,7 @@ fn is_copied_at_a_miss(grains: &Grains, page: u32) -> bool {
 fn table_that_is_only_read_is_copied_if_it_fits() {
     assert!(is_copied_at_a_miss(&after_reading(TABLE_PAGES), 700));
     assert!(!is_copied_at_a_miss(&after_reading(TABLE_PAGES / 2), 700));
+    assert!(after_reading(0).are_mostly_read());
 }
 
 #[test]

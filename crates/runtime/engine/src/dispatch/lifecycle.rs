@@ -405,6 +405,7 @@ impl Dispatcher {
         let tally = Tally {
             relies_on_lines: self.node.policy.grains.renting.is_on(),
             is_busy_with_lines: report.tally.is_busy_with_lines || self.node.policy.grains.calls_for_chunks(),
+            is_table_only_read: self.node.policy.grains.are_mostly_read(),
             rented_pages: self.node.policy.grains.rented_pages().max(report.tally.rented_pages),
             is_repairing,
             is_repair_awaited: self.devices.as_mut().is_some_and(Devices::awaits_repair),
