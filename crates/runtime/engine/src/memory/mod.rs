@@ -62,6 +62,8 @@ use crate::wire::Refused;
 const MOST_SHARDS: u32 = 64;
 /// What so many written lines cost an epoch, a written page does.
 const LINES_PER_WRITTEN_PAGE: usize = 16;
+/// One instruction may need about as many pages: its code, its data across two, and the page tables for each.
+const LEAST_COPIES: usize = 12;
 /// A new view asks for this many of its old copies all at once, which on a slow link saves seconds of faults.
 const BUSIEST_PER_SHARD: usize = 24;
 
@@ -155,7 +157,7 @@ impl Memory {
     pub fn new(node: &LocalNode, lasting: LastingMemory, working_pages: usize, pace: &Pace) -> Self {
         let shards = lasting.shards();
         // Copies also have whatever the rest is not using.
-        let least_copies = (working_pages / 4 / shards).max(1);
+        let least_copies = (working_pages / 4 / shards).max(LEAST_COPIES.div_ceil(shards));
         let extents = Arc::new(Extents::new(node));
         let shard = |store| Mutex::new(Level::Shard, Shard::new(node, store, least_copies, extents.clone()));
         Self {
