@@ -20,7 +20,7 @@ They may now have half of that, which still covers this filter, and was not time
 | A longer window for each page's rent | Pages that were written in an earlier phase have strikes, and would stay far for good. abyss's second filter is such. |
 | No test of the whole size | By arithmetic, a vast table would then flush the cache again and again, for a tenth more traffic. |
 
-## From start to end, it does not yet pay
+## From start to end, no gain has been shown
 
 One run of abyss on *E. coli*, tight, on ten nodes of three cores that ran nothing else, with default steering, had done 145 G of its 410 after 271 s. It was stopped there, so its contigs are unchecked.
 
@@ -31,5 +31,5 @@ One run of abyss on *E. coli*, tight, on ten nodes of three cores that ran nothi
 | 190 | 97 | 300 | Extending, **gathered,** on owned lines |
 | 245 | 117 | 900 to 1,150 | The same, on whole pages |
 
-A table that one node may hold is left to steering's trials, and those are far shorter than the ten seconds that copying takes. But a table that is only read, and fits one node, fits every node.
-So `FarSteering` should keep the vCPUs spread on it. That is not built.
+A table that one node may hold was left to steering's trials, and those are far shorter than the ten seconds that copying takes. But a table that is only read, and fits one node, fits every node.
+So `FarSteering` now keeps the vCPUs spread on it. **That came after this run, and has not been timed.**
