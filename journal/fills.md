@@ -16,6 +16,9 @@ Figures are single runs of `guest/ballast`. *Local* is eight protected nodes of 
 
 Under lending, output was first silent for up to 9 s: the shell and the runner were lent with the filler whose vCPU they shared. An outing for a fill is now for one address space, and no silence of 2 s was seen again.
 
+With everything, 64 vCPUs filled 4 GiB in 10.1 s on the eight local nodes, and in 6.2 s on one unprotected node with the same eight cores. This host's slow supply of new memory flatters that ratio.
+**`fill_vs_one_machine` itself, with 384 vCPUs and 40 GiB on 30 cores, has not been measured with lending.**
+
 ## Options that lost
 
 - **Pacing by the lease,** as runs are. Not built: a node may hold hundreds, so it could overdraw a home by 768 MiB.
