@@ -20,6 +20,8 @@ const SHORTEST_STAY: u64 = 2 * SECOND;
 const LONGEST_STAY: u64 = 32 * SECOND;
 /// A fight is not the next in a row if chunks have run for this long since the last.
 const PEACE: u64 = 5 * SECOND;
+/// A vCPU that its waits have put so far behind stands still, whatever it waits for.
+const LONGEST_STALL: u64 = 4 * SECOND / 5;
 const QUIET: u64 = 5 * SECOND;
 
 /// What the vCPUs should do.
@@ -79,7 +81,9 @@ impl FarSteering {
             || window.instructions < window.voted_chunks.saturating_mul(INSTRUCTIONS_PER_VOTE);
         (self.fought_for, self.quiet_for) =
             (lasting(self.fought_for, fights), lasting(self.quiet_for, !has_table));
-        let is_stuck = self.fought_for >= FIGHT_BEFORE_GATHERING || window.longest_fight >= LONGEST_FIGHT;
+        let is_stuck = self.fought_for >= FIGHT_BEFORE_GATHERING
+            || window.longest_fight >= LONGEST_FIGHT
+            || window.longest_stall >= LONGEST_STALL;
         match self.course {
             Some(Course::Gather) if self.now - self.since < self.stay && window.offer.is_some() => {
                 self.course

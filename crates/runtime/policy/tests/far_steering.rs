@@ -62,9 +62,14 @@ fn threads_that_fight_are_gathered_for_longer_each_time_until_there_is_peace() {
 
 #[test]
 fn a_vcpu_that_stands_still_gathers_them_however_fast_the_rest_are() {
-    let steering = &mut FarSteering::default();
-    steering.handle_tally(busy(), false);
-    assert_eq!(steering.handle_tally(Tally { longest_fight: 5 * WINDOW_TICKS, ..busy() }, false), GATHER);
+    for stuck in [
+        Tally { longest_fight: 5 * WINDOW_TICKS, ..busy() },
+        Tally { longest_stall: 8 * WINDOW_TICKS, ..busy() },
+    ] {
+        let steering = &mut FarSteering::default();
+        steering.handle_tally(busy(), false);
+        assert_eq!(steering.handle_tally(stuck, false), GATHER);
+    }
 }
 
 #[test]

@@ -37,8 +37,10 @@ impl KernelStalls {
         let excess = tally.kernel_fighting.saturating_sub(tally.kernel_fights.saturating_mul(ALLOWANCE));
         let grown = self.lag.saturating_add(excess.min(tally.elapsed.saturating_mul(2)));
         let is_for_programs = tally.has_booted || tally.expects_programs;
-        // Beside chunks on quick links, a kernel waits for them and not for a slow node.
-        let counts = was_spread && is_for_programs && (!tally.relies_on_lines || tally.is_link_slow);
+        // Beside chunks on quick links, a kernel waits for them and not for a slow node, unless a repair slows all.
+        let counts = was_spread
+            && is_for_programs
+            && (!tally.relies_on_lines || tally.is_link_slow || tally.is_repairing);
         self.lag = if counts { grown.saturating_sub(tally.elapsed) } else { 0 };
         let longest_fight = tally.longest_fight.max(self.lag);
         let stalls = match was_spread {
