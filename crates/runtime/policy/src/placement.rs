@@ -40,6 +40,7 @@ pub struct Placer {
     offer: Option<Offer>,
     vcpus: u64,
     devices: Option<NodeId>,
+    has_hub: bool,
     switches: Switches,
     tallies: Mutex<Tallies>,
 }
@@ -102,7 +103,8 @@ impl Placer {
     }
 
     /// Learns the members of the view that has just been entered, and where it has the vCPUs.
-    pub fn learn_hosts(&mut self, view: &View) {
+    pub fn learn_hosts(&mut self, view: &View, has_hub: bool) {
+        self.has_hub = has_hub;
         (self.vcpus, self.devices) =
             (view.shape.vcpus.into(), Some(view.devices).filter(|_| view.members.len() > 1));
         let members = view.members.iter().map(|member| member.id).collect();
@@ -149,6 +151,7 @@ impl Placer {
             elapsed: now.0.saturating_sub(std::mem::replace(&mut self.since, now).0),
             written_pages: pages.written as u64,
             offer,
+            has_hub: self.has_hub,
             has_kernel_stalled: self.tallies.get_mut().stalls.are_remembered(now),
             devices_offer: offer.filter(|_| has_devices),
             ..std::mem::take(&mut self.tallies.get_mut().running)

@@ -55,6 +55,10 @@ const SLOW_LINK_MEMORY: u64 = 2000 * MILLISECOND;
 pub(crate) const LONGEST_FIGHT: u64 = 400 * MILLISECOND;
 const LEAST_STAY_AFTER_STALL: u64 = 10_000 * MILLISECOND;
 const LONG_LULL: u64 = 3000 * MILLISECOND;
+/// A hub is made only where the busy memory nearly fits it, and keeps about so many pages in the room of one.
+const HUB_COMPRESSION: u64 = 3;
+/// Its cache takes far longer to fill again than a trial lasts. So chunks must be so many times as fast as it.
+const MARGIN_OVER_HUB: u64 = 2;
 /// The speed to beat is the best lately, so that a passing stall does not flatter a trial. It fades over this long.
 const MEMORY: u64 = 4000 * MILLISECOND;
 
@@ -111,6 +115,8 @@ pub struct Tally {
     pub voted_chunks: u64,
     /// How many new pages were filled in order.
     pub filled_pages: u64,
+    /// Whether some node is a hub, and is home to nothing.
+    pub has_hub: bool,
     /// The best node to gather on, if any will have them.
     pub offer: Option<Offer>,
     /// What the node with the devices offers.
@@ -220,6 +226,7 @@ impl Tally {
         self.lost_chunks = self.lost_chunks.saturating_add(other.lost_chunks);
         self.voted_chunks = self.voted_chunks.saturating_add(other.voted_chunks);
         self.filled_pages = self.filled_pages.saturating_add(other.filled_pages);
+        self.has_hub |= other.has_hub;
         self.offer = self.offer.max(other.offer);
         self.devices_offer = self.devices_offer.max(other.devices_offer);
         self.is_link_slow |= other.is_link_slow;
@@ -235,7 +242,12 @@ impl Tally {
 
     /// Whether lines come from so few pages that one node could hold them all, if it compressed some.
     pub(crate) fn may_fit_one_node(&self) -> bool {
-        self.offer.is_some_and(|offer| self.rented_pages - self.rented_pages / 3 <= offer.room_pages)
+        let compressed = if self.has_hub {
+            self.rented_pages / HUB_COMPRESSION
+        } else {
+            self.rented_pages - self.rented_pages / 3
+        };
+        self.offer.is_some_and(|offer| compressed <= offer.room_pages)
     }
 
     /// Adds the next epoch.
@@ -460,7 +472,9 @@ impl Steering {
         let is_hopeless = took >= patience * SHORTEST_TRIAL
             && !is_warming_up
             && if is_gathered { window.fills_one_node() } else { window.is_hopeless(rival_speed) };
-        if window.speed() > rival_speed || is_gathered && !window.lacks_cores() {
+        let leaves_hub = !is_gathered && window.has_hub && window.voted_chunks > 0;
+        let margin = if leaves_hub { MARGIN_OVER_HUB } else { 1 };
+        if window.speed() > rival_speed.saturating_mul(margin) || is_gathered && !window.lacks_cores() {
             self.end_trial(took, window.speed(), rival_speed);
         } else if is_hopeless || took >= patience * LONGEST_TRIAL {
             self.switch(window);

@@ -40,6 +40,9 @@ fn vcpus_are_spread_at_the_first_sign_of_a_table_and_until_it_has_long_been_quie
 fn a_table_that_one_node_may_hold_is_left_to_trials() {
     let course = |rented_pages| FarSteering::default().handle_tally(Tally { rented_pages, ..busy() }, false);
     assert_eq!([course(1200), course(9000)], [None, SPREAD]);
+    let course =
+        |has_hub| FarSteering::default().handle_tally(Tally { has_hub, rented_pages: 2500, ..busy() }, false);
+    assert_eq!([course(true), course(false)], [None, SPREAD]);
 }
 
 #[test]

@@ -12,20 +12,23 @@ fn advice_after(vcpus: u16, tally: Tally) -> Arrangement {
     let members = vec![member(NODE), member(NodeId(2))];
     let (homes, stripes, inheritances, degraded, replicas, backups) = Default::default();
     let mut placer = Placer::default();
-    placer.learn_hosts(&View {
-        id: ViewId(1),
-        shape: Shape::new(vcpus, 4096, 3, true),
-        hosts: vec![NODE; vcpus.into()],
-        devices: NODE,
-        resume: None,
-        members,
-        homes,
-        stripes,
-        inheritances,
-        degraded,
-        replicas,
-        backups,
-    });
+    placer.learn_hosts(
+        &View {
+            id: ViewId(1),
+            shape: Shape::new(vcpus, 4096, 3, true),
+            hosts: vec![NODE; vcpus.into()],
+            devices: NODE,
+            resume: None,
+            members,
+            homes,
+            stripes,
+            inheritances,
+            degraded,
+            replicas,
+            backups,
+        },
+        false,
+    );
     placer.on_report(Report { tally, ..Report::default() });
     placer.decide(false);
     placer.advice()

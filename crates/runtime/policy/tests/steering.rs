@@ -163,3 +163,16 @@ fn a_stall_and_a_slow_exchange_keep_the_vcpus_gathered_whatever_they_use() {
     };
     assert_eq!([calm, slow_exchange].map(&mut windows_kept), [99, 1000]);
 }
+
+#[test]
+fn chunks_must_be_twice_as_fast_as_a_hub() {
+    let gathered = Tally { has_hub: true, ..window(20, 3, 0, 100) };
+    let windows = |millions| {
+        let steering = &mut Steering::default();
+        windows_gathered(steering, 20, window(20, 1, 18, 1), gathered);
+        let chunks =
+            Tally { has_hub: true, relies_on_lines: true, voted_chunks: 500, ..window(20, 10, 2, millions) };
+        windows_gathered(steering, 3000, chunks, gathered)
+    };
+    assert!(windows(150) > 2700 && windows(250) < 300);
+}

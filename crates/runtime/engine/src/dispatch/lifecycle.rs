@@ -140,7 +140,7 @@ impl Dispatcher {
         let may_gather = cx.host.may_gather() && view.members.len() > 1;
         let offer = Offer::of(cx.me, cx.host.cores(), view.shape.vcpus.into()).filter(|_| may_gather);
         policy.on_view(time, offer, is_failover.then_some(now));
-        policy.placer.learn_hosts(&view);
+        policy.placer.learn_hosts(&view, spanvm_membership::hub_of(&view).is_some());
         let (frames, ram_pages) = (cx.pool.budget_pages(), view.shape.ram_pages as usize);
         let was_renting = policy.grains.renting.is_on();
         policy.grains = Grains::new(cx.switches.lines, ram_pages, frames, room.working_pages as usize);
