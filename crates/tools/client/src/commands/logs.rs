@@ -10,8 +10,7 @@ use std::time::Duration;
 use crate::folder::background::{STREAMS, has_background_client, log_path};
 use crate::outlet::sound_bytes;
 use crate::record::run::Stage;
-use crate::streams::console;
-use crate::{Error, StateFolder, say};
+use crate::{Error, StateFolder};
 
 const INTERVAL: Duration = Duration::from_millis(100);
 const PIECE_BYTES: u64 = 128 << 10;
@@ -21,20 +20,13 @@ pub(crate) struct Tail {
     path: PathBuf,
     file: File,
     offset: u64,
-    is_console: bool,
     /// The folder and the stream whose log this is, if only what is synced may be read.
     log_of: Option<(StateFolder, &'static str)>,
 }
 
 impl Tail {
     pub fn open(path: PathBuf, offset: u64) -> Result<Self, Error> {
-        Ok(Self {
-            file: File::open(&path).map_err(Error::file("read", &path))?,
-            path,
-            offset,
-            is_console: false,
-            log_of: None,
-        })
+        Ok(Self { file: File::open(&path).map_err(Error::file("read", &path))?, path, offset, log_of: None })
     }
 
     /// Follows a detached job's log. While the guest lives, it stops short of what a client may yet have to repair.
@@ -43,23 +35,11 @@ impl Tail {
     }
 
     /// The size is taken first, since a write is in the ledger before it is in the file.
-    fn end(&mut self) -> Result<u64, Error> {
+    fn end(&self) -> Result<u64, Error> {
+        let Some((state, stream)) = &self.log_of else { return Ok(u64::MAX) };
         let size = self.file.metadata().map_err(Error::file("read", &self.path))?.len();
-        let Some((state, stream)) = &self.log_of else {
-            return Ok(if self.is_console { self.skip_dropped(size) } else { u64::MAX });
-        };
         let is_final = size <= self.offset || state.run()?.has_ended();
         Ok(if is_final { size } else { size.min(sound_bytes(&state.outlet_record(stream))) })
-    }
-
-    /// Moves past what a console's log has dropped, and returns where the next such part begins.
-    fn skip_dropped(&mut self, size: u64) -> u64 {
-        let dropped = console::dropped(size);
-        if dropped.contains(&self.offset) {
-            say(format_args!("the log no longer has {} bytes of the console", dropped.end - self.offset));
-            self.offset = dropped.end;
-        }
-        if self.offset < dropped.start { dropped.start } else { u64::MAX }
     }
 
     /// Gives `sink` the next piece with its offset, and says whether there was one.
@@ -76,9 +56,7 @@ impl Tail {
 pub fn logs(state: &StateFolder, console: bool, follow: bool) -> Result<(), Error> {
     let run = state.run()?;
     let tails = match run.detached {
-        _ if console || !run.has_job => {
-            vec![Tail::open(state.console_log(), 0).map(|tail| Tail { is_console: true, ..tail })]
-        }
+        _ if console || !run.has_job => vec![Tail::open(state.console_log(), 0)],
         true if follow => STREAMS.map(|stream| Tail::follow(state, stream, 0)).into(),
         true => STREAMS.map(|stream| Tail::open(log_path(state, stream), 0)).into(),
         false => return Err(Error::NoLogs),

@@ -1,10 +1,9 @@
 //! The console's files: the log of its output, and the input that the guest may still ask for.
 //!
-//! In both, a byte lies at its offset in the stream, so writing one twice does no harm. A long log has a hole in its middle.
+//! In both, a byte lies at its offset in the stream, so writing one twice does no harm.
 
 use std::fs::File;
 use std::io;
-use std::ops::Range;
 use std::os::fd::BorrowedFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -17,10 +16,6 @@ use crate::{Error, StateFolder};
 
 /// The most input that is read ahead of the last commit.
 const READ_AHEAD_BYTES: u64 = 4 << 20;
-/// The log keeps its start, with the boot.
-const HEAD_BYTES: u64 = 1 << 20;
-/// It keeps between one and two times this much of its end.
-const TAIL_BYTES: u64 = 64 << 20;
 
 pub(crate) struct Console {
     folder: PathBuf,
@@ -57,10 +52,7 @@ impl Console {
     pub fn log(&self, offset: u64, bytes: &[u8]) -> Result<(), Error> {
         self.log.write_all_at(bytes, offset).map_err(|error| self.failed(error))?;
         let logged = &mut self.offsets.lock().logged;
-        let before = std::mem::replace(logged, (offset + bytes.len() as u64).max(*logged));
-        if dropped(before) != dropped(*logged) {
-            punch_hole(&self.log, dropped(*logged));
-        }
+        *logged = (offset + bytes.len() as u64).max(*logged);
         Ok(())
     }
 
@@ -100,7 +92,8 @@ impl Console {
         if offset > offsets.committed {
             // An old folder knows of less input than the guest has had.
             (offsets.committed, offsets.typed) = (offset, offsets.typed.max(offset));
-            punch_hole(&self.typed, 0..offset);
+            // On a file system without holes the file just grows.
+            let _ = fallocate(&self.typed, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, offset);
             self.room.notify_all();
         }
     }
@@ -110,43 +103,8 @@ impl Console {
     }
 }
 
-/// What a log of this size no longer has.
-pub(crate) fn dropped(size: u64) -> Range<u64> {
-    HEAD_BYTES..((size / TAIL_BYTES).saturating_sub(1) * TAIL_BYTES).max(HEAD_BYTES)
-}
-
-/// On a file system without holes the file just grows.
-fn punch_hole(file: &File, Range { start, end }: Range<u64>) {
-    let _ = fallocate(file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, start, end - start);
-}
-
 fn open(path: &Path) -> Result<(File, u64), Error> {
     let file = File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path);
     file.and_then(|file| file.metadata().map(|metadata| (file, metadata.len())))
         .map_err(Error::file("open", path))
-}
-
-#[cfg(test)]
-mod tests {
-    use std::os::unix::fs::MetadataExt;
-
-    use super::*;
-
-    #[test]
-    fn long_log_keeps_its_start_and_its_end_in_bounded_room() {
-        let folder = tempfile::tempdir().unwrap();
-        let state = StateFolder::find(Some(folder.path())).unwrap();
-        std::fs::create_dir(state.streams()).unwrap();
-        let (console, piece) = (Console::open(&state).unwrap(), vec![1; 1 << 20]);
-        let offsets = Vec::from_iter((0..40).map(|count| count * TAIL_BYTES / 4));
-        offsets.iter().for_each(|&offset| console.log(offset, &piece).unwrap());
-        let is_kept = |&offset: &u64| {
-            let mut byte = [0];
-            console.log.read_exact_at(&mut byte, offset).unwrap();
-            assert_eq!(byte == [0], dropped(console.logged()).contains(&offset));
-            byte == [1]
-        };
-        assert_eq!(Vec::from_iter(offsets.iter().copied().filter(is_kept)), [&[0], &offsets[32..]].concat());
-        assert!(console.log.metadata().unwrap().blocks() * 512 < 10 << 20);
-    }
 }
