@@ -4,8 +4,14 @@
 
 mod damage;
 #[allow(dead_code)]
-#[path = "../../crates/tools/client/src/watch/events.rs"]
+#[path = "../../crates/tools/client/src/record/entry.rs"]
+mod entry;
+#[allow(dead_code)]
+#[path = "../../crates/tools/client/src/folder/events.rs"]
 mod events;
+mod record {
+    pub(crate) use crate::entry;
+}
 
 use std::fs;
 use std::path::{Path, PathBuf};
