@@ -346,7 +346,7 @@ impl VcpuState {
         let cpu =
             (self.parked.is_none() && self.pins.is_empty() && !self.is_in_chunk() && !self.keeps_holds())
                 .then(|| self.cpu())?;
-        let doze = self.history.dozes_until(cpu).filter(|_| self.vcpu.is_idle());
+        let doze = self.history.dozes_until(cpu).filter(|_| self.vcpu.is_idle() && !node.policy.has_booted());
         self.history.rests_until(node.epoch, cpu).or(self.history.backs_off_until(cpu)).or(doze)
     }
 
