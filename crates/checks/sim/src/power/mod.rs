@@ -244,7 +244,8 @@ impl World {
         else {
             return;
         };
-        if !late.is_empty() {
+        // Where nothing but the power fails, no log has an excuse.
+        if !late.is_empty() && self.scenario.setup.faults != Faults::Power {
             self.coverage.spared_marks += u64::from(mark > self.power.mark);
             (self.power.redundant_from, self.power.has_had_late_log) = (None, true);
         }
@@ -326,7 +327,10 @@ impl World {
             .extend(status.replicas.iter().filter(|it| it.seeded).map(|it| (status.view, it.node)));
         let has_repair = !view.inheritances.is_empty() || view.stripes.iter().any(|stripe| !stripe.seeded);
         let is_whole = status.protected && (!has_repair || status.survives == view.shape.tolerance.losses());
-        let is_on_time = |node: &Node| node.host.redo_log().is_none_or(|it| it.durability().late.is_empty());
+        let is_on_time = |node: &Node| {
+            self.scenario.setup.faults == Faults::Power
+                || node.host.redo_log().is_none_or(|it| it.durability().late.is_empty())
+        };
         if is_whole
             && self.nodes.values().all(is_on_time)
             && [view.id, status.view] == [self.view.id; 2]
