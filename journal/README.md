@@ -69,6 +69,10 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [assemblers-on-chunks](assemblers-on-chunks.md) | What made chunks twice as fast, and why they stay off. |
 | [near-or-far](near-or-far.md) | The home's word on whose a page is, going far early, and steering by counts. |
 | [homes-that-scale](homes-that-scale.md) | Holds by line, far memory in parts, and two rules that gained nothing. |
+| [chunks-by-default](chunks-by-default.md) | What steering needed before chunks could be the default, and why memory is not interleaved. |
+| [lean-passes](lean-passes.md) | Passes that are planned by counts, repairs, and a dense cache. |
+| [lone-scans](lone-scans.md), [walkers](walkers.md) | What lone threads wait for, and why following several chains at once is not in the product. |
+| [progress-in-chunks](progress-in-chunks.md), [loops-of-calls](loops-of-calls.md), [quiet-regions](quiet-regions.md) | Chunks that keep failing, loops of system calls, and copies of tables that are only read. |
 | [links](links.md) | Learned links, scans of arrays, and long passes. |
 | [refused-work](refused-work.md) | Speed work that was reverted, and which entries describe it. |
 | [lending](lending.md) | Keeping the kernel on one node, which lends harts to the rest. |
@@ -76,6 +80,8 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [tighter-hub](tighter-hub.md) | Why abyss is slow on ten nodes, a cure that still spills at times, and where idba spends its time. |
 | [split-lines](split-lines.md) | A writer for each word of a line that is shared falsely. |
 | [first-touch](first-touch.md) | What a blank page costs, and leases that let a node skip clearing it. |
+| [fills](fills.md), [ten-machines](ten-machines.md) | Threads that fill new memory, and what ten real machines showed. |
+| [booting-at-full-size](booting-at-full-size.md), [spread-kernel](spread-kernel.md) | Booting 384 vCPUs, and what a tick costs a spread kernel. |
 | [extents](extents.md) | Blank and repeated memory, by the extent. |
 | [spin-locks](spin-locks.md) | Why `pthread_spin_lock` starved all but one thread. |
 | [whose-ticket-has-come](whose-ticket-has-come.md) | Running spinners in the order in which they came. |
@@ -174,7 +180,8 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [whole-answers](whole-answers.md) | Plain rules for leftover processes, links and kept disks, and a runner that comes with its client. |
 | [endings](endings.md) | Keeping a job's results however it ends, and keeping them inside `--out`. |
 | [suspend](suspend.md) | Saving a guest as one more view, and when a snapshot is stale. |
-| [redo-log](redo-log.md) | Surviving a power cut of all nodes. It is simulated, and not yet on real nodes. |
+| [redo-log](redo-log.md), [redo-log-on-nodes](redo-log-on-nodes.md) | Surviving a power cut of all nodes: the records, the writer, bad disks and stale logs. It is not yet offered. |
+| [one-state-machine](one-state-machine.md) | A run's life with no I/O, and its model. |
 | [work-that-stays](work-that-stays.md) | Which disks are kept when a job succeeds. |
 | [workdir](workdir.md) | Running in the user's own folder, and bringing the changes back. |
 | [spent-snapshots](spent-snapshots.md) | Why two nodes must know that a snapshot is stale before any output leaves. |
@@ -212,6 +219,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [x86-stack](x86-stack.md) | Giving an emulated program a stack that follows its limit. |
 | [side-by-side-tests](side-by-side-tests.md) | Which tests may share cores. |
 | [seventeenth-check](seventeenth-check.md) | Drafts, wide TLBs and the new homes, from outside and by reading. |
+| [eighteenth-check](eighteenth-check.md) | Chunks as the default, from outside. |
 | [fifteenth-check](fifteenth-check.md) | Reviews of pairs, upgrades and real assemblers, the main job with a kill, and old suspicions. |
 | [sixteenth-check](sixteenth-check.md) | Reviews of all that changed since f15e914, the last checks, and what the fixes cost. |
 | [checking-chunks](checking-chunks.md) | Replaying every chunk that commits, and racing them on real nodes. |

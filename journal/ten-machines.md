@@ -2,10 +2,10 @@
 
 **The question.** Do a boot, the zeroing of abyss's filter, a fill and the loss of a machine meet the full size's rates, for their size, on ten machines with 64 vCPUs and 200 GiB? If so, 64 machines are worth trying.
 One machine cannot answer that. Its nodes share one disk, one supply of new memory and 32 cores, and their links have no limit. What limits a fill there is the guest's kernel, whose misses cost a real round trip elsewhere.
-The second loan asked the same of lending and staggered stripes, which only links with a limit can judge.
+The second run asked the same of lending and staggered stripes, which only links with a limit can judge.
 
 The machines are VMs of 8 cores and 32 GiB, with `--node-memory 26G` and two parities. The client has an eleventh. Links are tunnels on the machines' own cores, with a round trip of up to 2 ms. We take them to carry 176 MiB/s, as
-such links did earlier, though a repair moved 260 a machine. Processors differ between machines and loans, and some VMs lost up to 60% of their time to their host. Every figure is one run. The guest printed ten lines a second throughout.
+such links did earlier, though a repair moved 260 a machine. Processors differ between machines and runs, and some VMs lost up to 60% of their time to their host. Every figure is one run. The guest printed ten lines a second throughout.
 
 ## Where the time went
 
@@ -30,7 +30,7 @@ The machines waited, for commits that wait for the busiest link. [fills.md](fill
 
 ## With the boot's steering, and lending on a vast table
 
-A third loan asked whether those two changes cure the boot and abyss's loading on such links. Its round trips were up to 3 ms.
+A third run asked whether those two changes cure the boot and abyss's loading on such links. Its round trips were up to 3 ms.
 
 | Phase | Measured | The vCPUs' time |
 |---|---|---|
@@ -43,4 +43,4 @@ No output was silent for 2 s. With `nohz_full=1-63`, in a guest of 48 GiB, the l
 ## The answer
 
 The fill and the loss meet their bars for this size, and zeroing misses its own by 5 to 30%. The boot takes 36 s, where the bar for seven times the memory is 120. **The main job does not:** on links of 1 to 3 ms its table is not used by the line. So 64 machines
-are worth trying for the fill, the boot and a loss, and not yet for abyss. The three loans took 31 core-hours.
+are worth trying for the fill, the boot and a loss, and not yet for abyss.
