@@ -83,10 +83,6 @@ impl Grouping {
         self.hosts.clone()
     }
 
-    pub(crate) fn usual_hosts(&self) -> &[NodeId] {
-        &self.usual_hosts
-    }
-
     pub(crate) fn members(&self) -> &[NodeId] {
         &self.members
     }

@@ -9,8 +9,8 @@ use spanvm_units::{GuestTime, NodeId, View};
 
 use crate::lending::KernelStalls;
 use crate::{
-    Activity, Arrangement, Course, FarSteering, Grouping, Huddle, Offer, Placement, Steering, Switches,
-    Tally, WINDOW_TICKS,
+    Activity, Arrangement, Course, FarSteering, Grouping, Offer, Placement, Steering, Switches, Tally,
+    WINDOW_TICKS,
 };
 
 /// With more, even a trial of gathering takes seconds to give each vCPU a few slices.
@@ -54,7 +54,6 @@ struct Tallies {
     last: Tally,
     steering: Steering,
     far: FarSteering,
-    huddle: Huddle,
     grouping: Grouping,
     /// Where the vCPUs are to be after the next cut.
     next: Placement,
@@ -79,19 +78,12 @@ impl Offer {
 }
 
 impl Placer {
-    /// Starts afresh in a new view, with only the lesson of the last, and the table that it used.
+    /// Starts afresh in a new view, with only the lesson of the last.
     pub(crate) fn enter_view(&mut self, now: GuestTime, offer: Option<Offer>, switches: Switches) {
-        let Tallies { running, staging, last, steering, far, stalls, .. } = self.tallies.get_mut();
+        let Tallies { running, staging, steering, stalls, .. } = self.tallies.get_mut();
         let lesson = steering.lesson().or(staging.tally.lesson).or(running.lesson);
-        let table_pages =
-            if far.course() == Some(Course::Spread) { last.rented_pages } else { running.rented_pages };
         let tallies = Tallies {
-            running: Tally {
-                lesson,
-                is_busy_with_lines: table_pages > 0,
-                rented_pages: table_pages,
-                ..Tally::default()
-            },
+            running: Tally { lesson, ..Tally::default() },
             stalls: stalls.for_next_view(),
             ..Tallies::default()
         };
@@ -169,7 +161,7 @@ impl Placer {
         if ended_with_move {
             return tally;
         }
-        let Tallies { steering, far, huddle, grouping, next, lender, .. } = tallies;
+        let Tallies { steering, far, grouping, next, lender, .. } = tallies;
         let noted = steering.note(tally);
         let course = far.handle_tally(noted, steering.keeps_gathered(&noted));
         if self.switches.shuffles {
@@ -181,12 +173,6 @@ impl Placer {
             next.is_some() || course.is_some(),
         ) {
             steering.handle_new_group();
-        }
-        if course == Some(Course::Spread) {
-            huddle.handle_epoch(noted, &activities, grouping.usual_hosts());
-        } else if let Some(node) = std::mem::take(huddle).node().filter(|_| noted.offer.is_some()) {
-            *next = Some(node);
-            steering.resume_from(*next, 0);
         }
         *next = match course {
             Some(Course::Spread) => None,
@@ -217,7 +203,7 @@ impl Placer {
 
     /// Where this node would have the vCPUs after the next cut.
     pub fn advice(&self) -> Arrangement {
-        let Tallies { next, lender, grouping, far, huddle, .. } = &*self.tallies.lock();
+        let Tallies { next, lender, grouping, far, .. } = &*self.tallies.lock();
         if let Some(seed) = self.switches.erratic_seed {
             return Arrangement::at_random(
                 seed ^ (self.since.0 / WINDOW_TICKS),
@@ -225,9 +211,9 @@ impl Placer {
                 self.vcpus,
             );
         }
-        let huddled_hosts = huddle.node().map(|node| (0..self.vcpus).map(|_| node).collect());
-        let grouped_hosts = grouping.hosts().filter(|_| far.course().is_none() || self.switches.shuffles);
-        let grouped_hosts = huddled_hosts.or(grouped_hosts).filter(|_| next.or(*lender).is_none());
+        let grouped_hosts = grouping
+            .hosts()
+            .filter(|_| next.or(*lender).is_none() && (far.course().is_none() || self.switches.shuffles));
         Arrangement { gathered_on: *next, lender: *lender, grouped_hosts }
     }
 
@@ -238,12 +224,8 @@ impl Placer {
         let so_far =
             |tally, since: GuestTime| Tally { elapsed: now.0.saturating_sub(since.0), offer, ..tally };
         let lately = so_far(tallies.lately, tallies.lately_since);
-        let awaits = match tallies.far.course() {
-            Some(_) => {
-                tallies.huddle.node().is_some() && lately.elapsed >= WINDOW_TICKS / 2 && lately.lacks_cores()
-            }
-            None => tallies.steering.awaits_tally(&so_far(tallies.running, self.since), &lately),
-        };
+        let awaits = tallies.far.course().is_none()
+            && tallies.steering.awaits_tally(&so_far(tallies.running, self.since), &lately);
         if lately.elapsed >= WINDOW_TICKS && !awaits {
             (tallies.lately, tallies.lately_since) = (Tally::default(), now);
         }

@@ -279,7 +279,7 @@ impl Tally {
     }
 
     /// Whether more vCPUs have work than one node has cores.
-    pub(crate) fn lacks_cores(&self) -> bool {
+    fn lacks_cores(&self) -> bool {
         self.active - self.active / 5 > self.one_node()
     }
 }

@@ -403,8 +403,8 @@ impl Dispatcher {
         let expects_programs = self.vcpus.iter_mut().any(|state| state.cpu().pc.cast_signed() < 0);
         let tally = Tally {
             relies_on_lines: self.node.policy.grains.renting.is_on(),
-            is_busy_with_lines: report.tally.is_busy_with_lines || self.node.policy.grains.calls_for_chunks(),
-            rented_pages: self.node.policy.grains.rented_pages().max(report.tally.rented_pages),
+            is_busy_with_lines: self.node.policy.grains.calls_for_chunks(),
+            rented_pages: self.node.policy.grains.rented_pages(),
             is_repairing,
             is_repair_awaited: self.devices.as_mut().is_some_and(Devices::awaits_repair),
             has_booted: self.node.policy.has_booted(),
