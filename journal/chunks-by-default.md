@@ -44,8 +44,8 @@ A table that any one node might hold is left to the trials, which were to have g
 
 ## What failed, and wrong guesses
 
-- **Huddling.** A lone thread waits 30 to 60% of its time for kernel pages that idle vCPUs have taken. So we moved those to its node after a second, with chunks still on. In one whole run its
-  write-out did 27 MIPS with that and 26 to 29 without: the kernel's waits went, and others took their place. It is not in the product.
+- **Huddling.** A lone thread waits 30 to 60% of its time for kernel pages that idle vCPUs have taken. So we moved those to its node after a second, with chunks still on. In different rounds of one run its
+  write-out did 27 MIPS with that and 26 to 29 without: the kernel's waits went, and others took their place. The commit "Remove the huddle" removes it.
 - **That two threads shared a vCPU** when two vCPUs idled through a round. They had finished early, while the round was still gathered.
 - **That a new view on a slow link is slow for want of the kernel's code.** Of its first 100 to 200 misses in the kernel, four fifths are writes, and half of those are of pages that the working set had named.
   `stalls/stall-on-slow-links` therefore still waits 4 to 5 s if a loss follows a join within two, as it did before chunks.
