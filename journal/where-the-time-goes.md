@@ -109,3 +109,39 @@ The host's kernel time is nearly all sending and receiving. The disk takes next 
    Gathered, 560f235c ends its counting at 179 s, and chunks at 407. From there on 560f235c is the slower: 535 s for the next 160 G, against about 320.
 2. **The cost of a line.** The second pass keeps 29 of 30 cores busy for 977 MIPS, a third of that in the host's TCP. One node's three cores do 1,500 on whole pages.
 3. **The guest's kernel,** for the counter: 38 to 42% of its vCPUs' time. An earlier build, without `defrag=always` in the guest, was at 6 of 8 G after 40 s, and these reached that after 48 to 65. The two were not timed in turn.
+
+## At 9d9c6202, with chunks as the default
+
+The same machine, shape and command, with no setting. Each assembler ran once, and its contigs were checked against the genome but not against QEMU's. QEMU's times are the ones above.
+The full size was not run. [Ten real machines](ten-machines.md) were, and abyss crawls there.
+
+| Seconds | QEMU | The floor | 560f235c | 0b525366, with chunks | Now | Over QEMU | Busiest node | Beyond the cap, MiB |
+|---|---|---|---|---|---|---|---|---|
+| idba | 161 | 128 | over 720 | 851 | **538,** with 99.13% of the genome's 31-mers and no others | 3.3 | 0.21 | 193 |
+| abyss | 120 | 116 | 10 of 408 G in 155 | 146 of 408 G in 371 | **604,** with 99.94% and 31 others | 5.0 | 0.13 | 188 |
+
+| Phase | From, s | G | MIPS | Half, 90% and all nodes done, s | Host cores: computing, and in the kernel | The vCPUs' time up to the 90%, in % | Why the last was last |
+|---|---|---|---|---|---|---|---|
+| idba: reading, and the first round, mostly gathered | 0 | 33 | 1,340 | 8, 24, 24 | 8, 4 | idle 54, a core 28, running 8 | |
+| Counting | 24 | 32 | 944 | 33, 33, 33 | 15, 8 | idle 39, running 28, batches 12, kernel's pages 6 | |
+| | 58 | 57 | 1,117 | 48, 50, 51 | 16, 8 | running 32, idle 30, batches 14, votes 8 | It was running |
+| | 109 | 57 | 1,143 | 47, 48, 50 | 16, 8 | idle 35, running 30, batches 15, votes 6 | Batches |
+| | 158 | 57 | 1,096 | 50, 52, 52 | 16, 9 | idle 35, running 28, batches 17, votes 6 | |
+| Reading back, and refreshing | 210 | 10 | 308 | 30, 31, 31 | 13, 7 | idle 54, running 19, batches 11 | |
+| The second pass | 241 | 71 | 1,331 | 39, 42, 54 | 21, 7 | running 57, batches 18, idle 10 | It was running |
+| Refreshing | 295 | 5 | 580 | 9, 9, 9 | 19, 8 | running 47, batches 22, idle 13 | |
+| Walking, bubbles and the index | 304 | 43 | 346 | 123, 123, 123 | 13, 9 | single lines 24, idle 23, spinning 18, a core 10 | |
+| | 427 | 0 | 42 | 5, 5, 5 | 13, 7 | idle 56, kernel's pages 37 | |
+| Aligning | 433 | 60 | 846 | 68, 70, 71 | 18, 8 | running 42, idle 21, batches 15, single lines 10 | Kernel's pages |
+| The rest | 503 | 4 | 130 | 1, 1, 33 | 17, 9 | running 30, a core 22, idle 13 | It had nearly all of the work |
+| abyss: loading, as the sum of ten rows | 0 | 97 | 550 | | 9 to 17, 4 to 7 | idle 24 to 69 in most, running 8 to 20, kernel's pages 7 to 35, votes up to 16, owned lines up to 43 | |
+| Extending, and most of checking | 176 | 243 | 659 | 369, 369, 369 | 21, 8 | running 45, batches 21, a core 7, single lines 6 | |
+| The end of checking | 545 | 68 | 1,164 | 50, 56, 59 | 13, 7 | idle 66, running 16, batches 5 | It spun |
+
+### What stands in the way
+
+1. **abyss's 369 s of extending** keep 29 cores busy for 659 MIPS. Each instruction is run again by a pass, and the whole job fetched 961 million lines. So its filter was not copied for most of that time, though
+   copies gave 1,350 MIPS on ten cores in a suspended guest. We do not yet know why.
+2. **abyss's loading** takes 176 s. Its first 49 are mostly waits for the kernel, its filter has one home, and the trials still gather it on owned lines.
+3. **idba's vCPUs are idle for a third of the job.** Between rounds of counting one thread writes the table out, and the walk, the bubbles and the index take 128 s for a tenth of the instructions.
+4. **The counter** waited for the kernel for 40% of its time in the last timeline, which was taken before the kernel's new layout.
