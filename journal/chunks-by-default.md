@@ -38,7 +38,7 @@ Each row was found by a test or a timing of the build before it.
 | Every new view gathered them for half a second. | A view's first tally has the last one's table. | No move after a loss. A join still gathers them. |
 | Only a gathered node timed its link, and chunks hid the kernel's lag. A guest that was resumed on 3 ms links waited 20 s. | Nodes in chunks time their links. Behind a slow one the lag counts, and a vast table has its harts lent. An exchange gathers vCPUs that one node can run. | 3.6 s, in one run |
 | Chunks crawled for 6.9 s after a hub's loss. | A vCPU that is 0.8 s behind gathers them. The lag counts in a repair. | Not shown: it was rare. |
-| idba on *H. pylori* took 114 s, against 89. It left its hub for a phase that chunks do at 1,300 MIPS and the hub at 800, and lost more in the next two. | A hub counts as holding three times its room. Chunks must be twice as fast to take the vCPUs from it. | See [the last table](where-the-time-goes.md). |
+| idba on *H. pylori* took 114 s, against 89. It left its hub for a phase that chunks do at 1,300 MIPS and the hub at 800, and lost more in the next two. | A hub counts as holding three times its room. Chunks must be twice as fast to take the vCPUs from it. | 96 to 111 s, against 86 to 89: [still slower](where-the-time-goes.md). |
 
 A table that any one node might hold is left to the trials, which were to have gone. Gathered, a round of idba's counting takes about 22 s, and spread it took 28 to 37.
 

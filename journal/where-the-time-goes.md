@@ -120,6 +120,16 @@ The full size was not run. [Ten real machines](ten-machines.md) were, and abyss 
 | idba | 161 | 128 | over 720 | 851 | **538,** with 99.13% of the genome's 31-mers and no others | 3.3 | 0.21 | 193 |
 | abyss | 120 | 116 | 10 of 408 G in 155 | 146 of 408 G in 371 | **604,** with 99.94% and 31 others | 5.0 | 0.13 | 188 |
 
+These ran in turn with 560f235c. **Two jobs with a hub have become slower,** and we have not found which change did it.
+
+| Seconds | 560f235c | Now | Seen |
+|---|---|---|---|
+| The counter, tight | 74.9, 68.5, 73.9 | 25.1, 23.0, 21.6 | 4.4 times QEMU's time |
+| idba on *H. pylori*, with a hub | 87.3, 85.7, 88.9 | **95.8, 95.7, 110.5** | The hub ran 80 to 86% of it, and used to run all. |
+| minia on *E. coli*, with a hub | 126.2 | **157.2** | For 88 s its vCPUs waited 15 to 27% for owned lines. |
+| bwa | 83.4 | 80.1 | |
+| xz | 12.1 | 12.6 | |
+
 | Phase | From, s | G | MIPS | Half, 90% and all nodes done, s | Host cores: computing, and in the kernel | The vCPUs' time up to the 90%, in % | Why the last was last |
 |---|---|---|---|---|---|---|---|
 | idba: reading, and the first round, mostly gathered | 0 | 33 | 1,340 | 8, 24, 24 | 8, 4 | idle 54, a core 28, running 8 | |
@@ -144,4 +154,3 @@ The full size was not run. [Ten real machines](ten-machines.md) were, and abyss 
    copies gave 1,350 MIPS on ten cores in a suspended guest. We do not yet know why.
 2. **abyss's loading** takes 176 s. Its first 49 are mostly waits for the kernel, its filter has one home, and the trials still gather it on owned lines.
 3. **idba's vCPUs are idle for a third of the job.** Between rounds of counting one thread writes the table out, and the walk, the bubbles and the index take 128 s for a tenth of the instructions.
-4. **The counter** waited for the kernel for 40% of its time in the last timeline, which was taken before the kernel's new layout.
