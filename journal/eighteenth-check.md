@@ -64,3 +64,24 @@ that request takes 1.1 to 2.2 s. The next fault may come within it. Only one par
 - `far-spilled`, bad disks, power cuts of all nodes, the redo log, and the new commands.
 - More than ten nodes, or nodes with cores of their own.
 - `spanvm-verify` was not made shorter. A fourth job on its sixteen cores would save a quarter, but single scenarios on four cores stalled for up to 4.4 s, and no whole run was tried so.
+
+## Again, on 518b6729
+
+Another separate review repeated the check after the last fix, with 560f235c beside it on the same seeds. Each scenario had four cores, and each kind of fault came once.
+**No answer was wrong, and no write was lost. Both builds still break P8 and P20,** and nothing else. The last four seeds of `default` were added because the first looked worse.
+
+| Scenario, seed | P8 and P20, s | At 560f235c | Chunks | Drafts, thousands |
+|---|---|---|---|---|
+| `default`, 310213 | **7.4**, **11.8** | 4.6, **9.0** | 1,526 | 75 |
+| 185342 | **5.9**, **6.1** | **5.9**, **11.1** | 1,864 | 74 |
+| 1215 | **5.2**, **6.1** | **5.7**, **6.0** | 5,584 | 73 |
+| 1224 | **5.9**, **10.9** | **5.7**, **6.3** | 3,030 | 76 |
+| 22303 | 3.7, **7.3** | **5.8**, **7.2** | 547 | 75 |
+| `far`, 310213 | **6.0**, **6.2** | **7.0**, **11.3** | 1,971 | 74 |
+| 185342 | **5.8**, **6.5** | **7.0**, **9.9** | 2,623 | 75 |
+| `far-races`, 310213 | 2.9, 3.7 | 2.8, 3.0 | 10,174 | 8 |
+| `far-freezes`, 310213 | 2.9, 4.0 | 4.0, 4.2 | 4,839 | 75 |
+| `extents-tight`, 310213 | 1.9, 2.2 | 1.7, 2.2 | 0 | 190 |
+
+The long waits followed a second kill or a kill during a drain, but for three in the first row: lost packets (6.2 s), a hung worker (5.5) and one kill (5.1). Neither build is better throughout.
+`loans` held. The hub's loss in chunks passed once, which does not show that it is mended.

@@ -154,3 +154,4 @@ These ran in turn with 560f235c. **Two jobs with a hub have become slower,** and
    copies gave 1,350 MIPS on ten cores in a suspended guest. We do not yet know why.
 2. **abyss's loading** takes 176 s. Its first 49 are mostly waits for the kernel, its filter has one home, and the trials still gather it on owned lines.
 3. **idba's vCPUs are idle for a third of the job.** Between rounds of counting one thread writes the table out, and the walk, the bubbles and the index take 128 s for a tenth of the instructions.
+4. **The counter** runs for a third of its vCPUs' time. They wait 27% for the guest's kernel, and 21% for batches and votes.
