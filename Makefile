@@ -53,7 +53,7 @@ $(GUESTS)/kmers: guest/kmers/kmers.c | packages
 	@mkdir -p $(@D)
 	riscv64-linux-gnu-gcc -std=gnu17 -O2 -Wall -Wextra -Werror -pthread -o $@ $<
 
-# A debug build, in which the bugs of docs/planted-bugs.md can be switched on.
+# A debug build, in which the bugs of crates/base/planted/README.md can be switched on.
 planted: packages
 	cargo build --locked --workspace --bins
 	install -D target/debug/spanvm target/planted/spanvm
@@ -148,7 +148,7 @@ build/released/%/built: | packages
 test-models: packages
 	cargo test --locked -p spanvm-sim --test exhaustive -- --ignored recovery::
 
-# Real nodes under real power cuts and packet loss, judged against docs/promise-list.md. It needs root and an hour, so it is
+# Real nodes under real power cuts and packet loss, judged against tests/promises/list.md. It needs root and an hour, so it is
 # apart from the other tests. CHECK takes its arguments, as in `make promises CHECK="--seed 7 power"`.
 promises: programs toy linux
 	tests/promises/check $(CHECK)

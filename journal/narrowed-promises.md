@@ -3,7 +3,7 @@
 **The problem.** The documents had taken back parts of their own promises, so a separate review listed each at its full strength, as of 648de4d, and noted every narrowing and fix beside it.
 After some rounds a reader had to work through three wordings to learn today's rule.
 
-**The choice.** [The list](../docs/promises.md) states today's rule under the same number. Where a bug still breaks a promise, the promise stands and is marked.
+**The choice.** [The list](../tests/promises/list.md) states today's rule under the same number. Where a bug still breaks a promise, the promise stands and is marked.
 Dropping the old wordings would have hidden any softening, so they are kept here.
 
 | | As first made, and what became of it | Source at 648de4d |

@@ -25,7 +25,7 @@ Thirteen other defaults served no released format, and went. Only `Flow::save` c
 Meanwhile the guest works, is suspended, dies or is cut off, signals come, the disk's file is changed, and backups are put back. Each history is lived again with a power cut, a kill and a failure at each step, and with
 each save of the record failing after it has taken effect. 500 seeds gave 134,332 histories in under 3 s. The test has 1,000.
 
-It catches five [planted bugs](../docs/planted-bugs.md), and each of seven steps when that is left out.
+It catches five [planted bugs](../crates/base/planted/README.md), and each of seven steps when that is left out.
 
 | It found, in the logic as it was | Now |
 |---|---|

@@ -4,7 +4,7 @@
 
 The [first outside check](outside-checks.md) passed before the translator became the default and was tuned. A second separate review,
 made without sight of the hypervisor's code, listed the promises afresh, held them against
-[docs/promises.md](../docs/promises.md) and the checker's source, and repeated the check on commit `5476ad1` with new seeds.
+[its README](../crates/checks/verify/README.md) and the checker's source, and repeated the check on commit `5476ad1` with new seeds.
 
 It ran on nine separate 8-core machines that did nothing else. Each cluster was on one machine, with its links on loopback.
 No run of `spanvm-verify` or `spanvm-sim` was repeated, and no limit was changed.

@@ -10,6 +10,6 @@
 
 **Cost.** The death of a whole cluster raises the alert for `frozen`. See also [lost-hidden-by-its-client](lost-hidden-by-its-client.md).
 
-That takes back a sentence of the documents at 648de4d: `spanvm_lost` was to be 1 whenever every node has died. No promise in [the list](../../docs/promises.md) says so, and P52 says that silence is no proof.
+That takes back a sentence of the documents at 648de4d: `spanvm_lost` was to be 1 whenever every node has died. No promise in [the list](../../tests/promises/list.md) says so, and P52 says that silence is no proof.
 A dead node's server and a firewall refuse a call with the same packet, so no client can tell them apart, and a false `lost` tells the user to give up a guest that is well. An alert on `frozen` fires in both cases.
 A local run is still `lost` at once, since its processes can be seen.

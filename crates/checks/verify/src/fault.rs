@@ -207,7 +207,7 @@ impl Kind {
         ]
     };
 
-    /// What `docs/promises.md` allows this fault to cost.
+    /// What the crate's README allows this fault to cost.
     pub fn outcome(self) -> Outcome {
         use Kind::*;
         match self {

@@ -2,7 +2,7 @@
 //!
 //! A [`scenario`] names a [`workload`] and the [`fault`]s to inject. A [`run`] plays it on the [`rig`], which is
 //! real node processes with a proxy on every link, and writes down a [`history`]. Each [`judge`] then holds that
-//! history against one promise. `docs/promises.md` says which.
+//! history against one promise. The crate's README says which.
 
 pub mod campaign;
 pub mod fault;

@@ -1,4 +1,4 @@
-//! Shows that the checks bite: each bug of `docs/planted-bugs.md` must be caught, and by a check that is meant for it.
+//! Shows that the checks bite: each bug of `crates/base/planted/README.md` must be caught, and by a check that is meant for it.
 //!
 //! Some bugs need luck to do harm, so each is given several seeds. A run that fails in another way does not count.
 

@@ -41,7 +41,7 @@ pub struct Evidence<'a> {
     pub paths: &'a [&'a str],
 }
 
-/// The promises, by the names that `docs/promises.md` gives their checks.
+/// The promises, by the names that the crate's README gives their checks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Check {
     /// The guest's program found nothing wrong.

@@ -148,7 +148,7 @@ fn a_second_fault_counts_only_for_the_states_that_it_has_found() {
 
 #[test]
 fn every_planted_bug_is_hunted_in_a_real_scenario() {
-    let documented = include_str!("../../../../../docs/planted-bugs.md").lines();
+    let documented = include_str!("../../../../base/planted/README.md").lines();
     let documented: Vec<_> =
         documented.filter_map(|line| line.strip_prefix("| `")?.split('`').next()).collect();
     let plants = spanvm_verify::planted::PLANTS;
