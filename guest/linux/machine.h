@@ -23,3 +23,8 @@
 
 /* This is never switched on at run time, yet it has every CPU's tick read the first CPU's timers. */
 #undef CONFIG_SCHED_HRTICK
+
+/* The table of memory sections is sized for the largest address. For RISC-V's 56 bits it takes 16 MiB of every guest, however small. */
+#define _ASM_RISCV_SPARSEMEM_H
+#define MAX_PHYSMEM_BITS 48
+#define SECTION_SIZE_BITS 27
