@@ -51,6 +51,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 
 | | |
 |---|---|
+| [mechanisms](mechanisms.md) | The finer rules of each mechanism, on one page. |
 | [engine](engine.md) | One body of code for the node and the simulator. |
 | [owners](owners.md) | Dividing the engine among owners, with its heuristics apart. |
 | [page-directory](page-directory.md) | One writer or many readers, with four messages. |
@@ -98,7 +99,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [baseline](baseline.md) | The first version that ran them on many nodes. |
 | [where-the-time-goes](where-the-time-goes.md) | The main job phase by phase, at full size and on one machine, beside its limits. |
 | [accounts-and-phases](accounts-and-phases.md) | Counting waits by vCPU, finding phases, and the tight baseline. |
-| [early-figures](early-figures.md) | What the first release measured. |
+| [early-figures](early-figures.md), [early-scale](early-scale.md) | What the first releases measured. |
 | [slow-links](slow-links.md) | Why Linux all but stopped on a 3 ms link. |
 | [gathering](gathering.md) | Moving every vCPU to one node. |
 | [gather-or-spread](gather-or-spread.md) | Deciding when to do so, by trial. |

@@ -130,3 +130,10 @@ Each journal entry says where the rest of the time goes, and what we would try n
 | Shared TLBs | Not needed: vCPUs share a nested page table. |
 | Seeing a spin | In part: hardware traps `pause`, but not a loop without it. |
 | Runahead, delegation and the write predictor | They need an emulator for a few instructions beside the hardware. |
+
+## The README's table, at `f783b85`
+
+| Seconds, on *H. pylori* with a hub | idba | abyss | minia, older code |
+|---|---|---|---|
+| spanvm, 10 nodes | 95, 89 and 84 | 68, 74 and 68 | 100 |
+| QEMU, one process | 56, 57 and 56 | 51, 48 and 48 | 147 |

@@ -1,7 +1,7 @@
 # Ten separate machines
 
 Until now every cluster had shared one kernel. This one was ten virtual machines of 2 cores and 8 GiB, and an eleventh for the client.
-[docs/scale.md](../docs/scale.md#separate-machines) has the shape and the results. No check found a wrong answer or a lost write. The five seconds were
+[early-scale](early-scale.md#separate-machines) has the shape and the results. No check found a wrong answer or a lost write. The five seconds were
 broken twice, for different reasons.
 
 ## Linux paused for up to 6.8 s

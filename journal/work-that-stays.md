@@ -15,7 +15,7 @@ only the log was in `/job/out`; there was no `--out`; and `--disk` had not been 
 | Take a folder for scratch once a file has been copied from it to `/job/out` | That file may be the log. |
 
 **Chosen.** What stayed is weighed against what left, between a floor of 32 KiB and a ceiling of 1 MiB, and with no floor if nothing left. Names decide only two things: a log is no result, and `/tmp` and its like hold no work
-unless the job has little else to show. The guest counts (`guest/linux/runner/tally.c`), and one pure function decides (`crates/tools/job/src/tally.rs`). [usage.md](../docs/usage.md#work-that-did-not-leave) has the rule.
+unless the job has little else to show. The guest counts (`guest/linux/runner/tally.c`), and one pure function decides (`crates/tools/job/src/tally.rs`). [usage.md](../docs/files.md#work-that-did-not-leave) has the rule.
 
 A file whose size and digest equal a result's has left. The runner reads only those that have a result's size. The count walks the root disk, which has 660 files in the default image.
 
