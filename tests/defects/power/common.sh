@@ -14,7 +14,7 @@ lines() { [ "$(wc -l <log)" -ge "$1" ]; }
 begin() {
     seq 40000 >input
     truncate -s 16M disk; : >log
-    "$spanvm" run --durable always --state s --cpus 2 --memory 128M --disk disk "$@" -- bash -c "$job" <input >>log 2>>notices &
+    "$spanvm" run --durable "${DURABLE:-always}" --state s --cpus 2 --memory 128M --disk disk "$@" -- bash -c "$job" <input >>log 2>>notices &
     client=$!
 }
 resume() { "$spanvm" resume --state s "$@" <input >>log 2>>notices & client=$!; }
@@ -49,6 +49,7 @@ switch_on() {
     for i; do "$spanvm" node --config lab/cluster.toml --state "d$i/node" --listen "$net.$i:7100" 2>>"node$i.log" & pids[$i]=$!; done
     for i; do until (: <>"/dev/tcp/$net.$i/7100") 2>/dev/null; do sleep .02; done; done
 }
+fill() { for i; do for size in 1G 64M 4M 256K 4K; do while fallocate -l $size "$(mktemp -u "d$i/filler.XXXXXX")"; do :; done; done 2>/dev/null; done; }
 # EXT4_IOC_SHUTDOWN, without a flush: every later write and sync fails.
 break_disk() { python3 -SIc "
 import fcntl, os, sys

@@ -28,6 +28,7 @@ pub fn run(nodes: usize) -> Result<()> {
         added_round_trip_us: 0,
         allow_hub: true,
         protect: true,
+        is_durable: false,
         disk: None,
         crash: (nodes >= 3).then_some(crash),
         timeout: Duration::from_secs(3600),

@@ -69,6 +69,7 @@ impl Flags {
             added_round_trip_us: 0,
             allow_hub: true,
             protect: true,
+            is_durable: false,
             disk: None,
             crash: None,
             timeout: self.timeout(),

@@ -57,6 +57,8 @@ pub struct Spanvm {
     pub allow_hub: bool,
     /// Whether protection is left on.
     pub protect: bool,
+    /// Whether the nodes keep redo logs.
+    pub is_durable: bool,
     /// A file for the guest to have as `/dev/vdb`.
     pub disk: Option<PathBuf>,
     /// A node's death on the way.
@@ -214,6 +216,7 @@ impl Spanvm {
         let added = Some(self.added_round_trip_us).filter(|&added| added > 0);
         command.args(added.map(|added| format!("--add-round-trip={added}")));
         command.args((!self.protect).then_some("--no-protect"));
+        command.args(self.is_durable.then_some("--durable=always"));
         if !self.allow_hub {
             let without = std::env::var("SPANVM_WITHOUT").unwrap_or_default();
             command.env("SPANVM_WITHOUT", format!("hub,{without}"));

@@ -62,9 +62,11 @@ impl Nemesis {
             Faults::Network | Faults::Pairs => 0,
             Faults::All | Faults::Survivable => rng.random_range(1..=6),
             Faults::Late | Faults::InRepair | Faults::SecondParity => rng.random_range(2..=8),
-            Faults::Power | Faults::PowerAndAll | Faults::PowerAndBadLogs | Faults::Suspensions => {
-                rng.random_range(3..=10)
-            }
+            Faults::Power
+            | Faults::PowerAndAll
+            | Faults::PowerAndBadLogs
+            | Faults::PowerAndLapses
+            | Faults::Suspensions => rng.random_range(3..=10),
             Faults::Promised => rng.random_range(4..=12),
         };
         let (disturbances, last_fault_at, may_have_lost_two) = Default::default();
@@ -293,6 +295,7 @@ impl World {
         let until = self.disturb();
         self.note(format!("node {id} is paused until {until:.3?}"));
         self.nodes.get_mut(&id).expect("the victim is running").paused = true;
+        self.excuse_log(id, until);
         self.plan(until, Event::Fault(Fault::Resume(id)));
     }
 

@@ -165,6 +165,8 @@ pub struct Coverage {
     pub refused_recoveries: u64,
     /// Durable marks that did without a late log.
     pub spared_marks: u64,
+    /// How often the logs have lapsed.
+    pub lapses: u64,
     /// Logs that were dropped, and begun anew.
     pub mended_logs: u64,
     /// Resumes in which the node with the devices had no good replica.
@@ -276,6 +278,7 @@ impl std::ops::AddAssign for Coverage {
         self.replays += other.replays;
         self.refused_recoveries += other.refused_recoveries;
         self.spared_marks += other.spared_marks;
+        self.lapses += other.lapses;
         self.mended_logs += other.mended_logs;
         self.resumes_without_own_copy += other.resumes_without_own_copy;
         self.confirmed_input += other.confirmed_input;

@@ -75,11 +75,13 @@ pub enum Faults {
     PowerAndAll,
     /// The same, while the disks under some logs hang or fail.
     PowerAndBadLogs,
+    /// Those disks, beside logs that lapse and so never hold output.
+    PowerAndLapses,
 }
 
 impl Faults {
     pub(crate) fn keeps_logs(self) -> bool {
-        matches!(self, Self::Power | Self::PowerAndAll | Self::PowerAndBadLogs)
+        matches!(self, Self::Power | Self::PowerAndAll | Self::PowerAndBadLogs | Self::PowerAndLapses)
     }
 
     pub(crate) fn stops_all_nodes(self) -> bool {
@@ -217,9 +219,11 @@ impl Scenario {
             Faults::Network => (rng.random_range(1..=6), rng.random(), 1),
             Faults::SecondParity => (rng.random_range(3..=8), true, rng.random_range(2..=8)),
             Faults::Promised => (rng.random_range(4..=8), true, rng.random_range(2..=6)),
-            Faults::Suspensions | Faults::Power | Faults::PowerAndAll | Faults::PowerAndBadLogs => {
-                (rng.random_range(3..=8), true, rng.random_range(2..=8))
-            }
+            Faults::Suspensions
+            | Faults::Power
+            | Faults::PowerAndAll
+            | Faults::PowerAndBadLogs
+            | Faults::PowerAndLapses => (rng.random_range(3..=8), true, rng.random_range(2..=8)),
             Faults::Pairs => (Pair::of(seed).nodes, true, 4),
             Faults::All | Faults::Late | Faults::InRepair | Faults::Survivable => {
                 (rng.random_range(3..=6), true, rng.random_range(2..=8))

@@ -261,7 +261,7 @@ impl World {
     /// Passes on and checks what a node has just done.
     fn judge(&mut self, id: NodeId) -> Result<(), Violation> {
         let effects = std::mem::take(&mut *self.nodes[&id].host.effects.lock());
-        self.note_mark(id);
+        self.note_mark(id)?;
         for effect in effects {
             match effect {
                 Effect::Send(to, lane, message) => self.network.send((id, to, lane), &message),

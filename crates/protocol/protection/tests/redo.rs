@@ -198,7 +198,7 @@ impl Cluster {
 
     fn check_replays(&self) {
         let folders = self.folders();
-        let Recovery { point, held, origins, lost } = recover(&folders, Point::default()).unwrap();
+        let Recovery { point, held, origins, lost, .. } = recover(&folders, Point::default()).unwrap();
         assert_eq!((point, lost, origins.len()), (self.last_commit(), None, HOLDER + 1));
         for (index, origin) in origins {
             let mut replay = Replay::new(id(index), origin, SHARDS, &pool());

@@ -6,6 +6,7 @@
 use std::env;
 
 use serde::{Deserialize, Serialize};
+use spanvm_disk::redo::Durable;
 use spanvm_policy::{LineUse, Switches};
 
 /// What all of a guest's nodes go by.
@@ -16,7 +17,7 @@ pub struct GuestSettings {
     /// Whether markers are counted as in a large cluster, whatever the size of this one.
     pub takes_census: bool,
     /// Whether the nodes keep redo logs. No environment asks for that, and a guest keeps it for life.
-    pub is_durable: bool,
+    pub durable: Durable,
 }
 
 impl GuestSettings {
@@ -27,6 +28,6 @@ impl GuestSettings {
         switches.lending = env::var("SPANVM_LENDING").unwrap_or_default().parse()?;
         switches.shuffles = env::var_os("SPANVM_SHUFFLE").is_some();
         switches.widens_tlbs = env::var_os("SPANVM_WIDE_TLBS").is_some();
-        Ok(Self { switches, takes_census: env::var_os("SPANVM_CENSUS").is_some(), is_durable: false })
+        Ok(Self { switches, takes_census: env::var_os("SPANVM_CENSUS").is_some(), durable: Durable::Never })
     }
 }

@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use spanvm_protection::redo::Point;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Stamp;
@@ -77,13 +78,15 @@ struct Header {
     digest: Digest,
     /// Those of the table at the last sync. Formats 1 and 2 have none.
     totals: Option<Totals>,
+    /// The durable mark that the last change rests on, if the guest keeps redo logs. It reaches the disk with the intent, before any data.
+    mark: Point,
 }
 
-/// The stamp in a file of checksums, unless its header is damaged.
-pub(crate) fn read_stamp(path: &Path) -> Option<Stamp> {
+/// The stamp and the durable mark in a file of checksums, unless its header is damaged.
+pub(crate) fn read_stamp(path: &Path) -> Option<(Stamp, Point)> {
     let mut sector = [0; HEADER_BYTES];
     io::Read::read_exact(&mut std::fs::File::open(path).ok()?, &mut sector).ok()?;
-    Some(Header::decode(&sector)?.stamp)
+    Header::decode(&sector).map(|header| (header.stamp, header.mark))
 }
 
 impl Checksums {
@@ -222,6 +225,10 @@ impl Checksums {
         self.ledger.as_mut().expect("a writer has a ledger")
     }
 
+    pub fn note_mark(&mut self, mark: Point) {
+        self.header.mark = self.header.mark.max(mark);
+    }
+
     /// Must succeed before the change is begun, and only after the last one has been synced.
     pub fn write_intent(&mut self, intent: &Intent) -> io::Result<()> {
         let totals_beside = self.ledger().totals_beside(intent.ranges());
@@ -286,7 +293,7 @@ impl Header {
     fn decode(sector: &[u8; HEADER_BYTES]) -> Option<Self> {
         let (sum, body) = sector.split_at(size_of::<Sum>());
         // The oldest builds list ranges after the stamp, and those do not parse.
-        let oldest = |stamp| Self { stamp, under_way: None, digest: Digest::Crc32, totals: None };
+        let oldest = |stamp| Self { stamp, digest: Digest::Crc32, ..Self::default() };
         let parse = || postcard::from_bytes(body).or_else(|_| postcard::from_bytes(body).map(oldest)).ok();
         (sum == crc32fast::hash(body).to_le_bytes()).then(parse)?
     }
@@ -313,7 +320,8 @@ mod tests {
     fn longest_header_fits_in_its_sector() {
         let last = crate::FlushNumber { view: spanvm_units::ViewId(!0), count: !0 };
         let (stamp, totals) = (Stamp { synced: last, confirmed: last }, Some([!0; _]));
-        let header = Header { stamp, under_way: Some(!0), digest: Digest::Xxh3, totals };
+        let mark = Point { view: last.view, epoch: spanvm_units::Epoch(!0) };
+        let header = Header { stamp, under_way: Some(!0), digest: Digest::Xxh3, totals, mark };
         assert_eq!(Header::decode(&header.encode()).unwrap().totals, totals);
     }
 

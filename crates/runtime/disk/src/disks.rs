@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use spanvm_board::{DiskError, DiskRequest};
+use spanvm_protection::redo::Point;
 use spanvm_units::{DiskNews, NodeId, Replica, Ruling, View, ViewId};
 
 use crate::pulse::Pulse;
@@ -47,6 +48,7 @@ pub struct Disks {
     pulse: Pulse,
     lacks_files: Arc<AtomicBool>,
     awaited: Awaited,
+    mark: Arc<Mutex<Point>>,
 }
 
 /// Each event that the guest may wait for has a clone of this, until the thread is done with it.
@@ -97,6 +99,7 @@ impl Disks {
         let (events, queue) = mpsc::channel();
         let status = Arc::new(Mutex::new(Status::default()));
         let test = Arc::new(Mutex::new(Test::Passed));
+        let mark = Arc::<Mutex<Point>>::default();
         let storage = Folder::new(folder.as_ref(), me);
         let (pulse, lacks_files) = (storage.pulse(), storage.lack_of_files());
         let driver = Driver {
@@ -107,6 +110,7 @@ impl Disks {
             outside: Callbacks { send, done },
             status: Arc::clone(&status),
             test: Arc::clone(&test),
+            mark: Arc::clone(&mark),
         };
         let thread = std::thread::Builder::new().name("disks".into());
         thread.spawn(move || driver.run(&queue)).expect("the host can start a thread");
@@ -120,6 +124,7 @@ impl Disks {
             pulse,
             lacks_files,
             awaited: Awaited::default(),
+            mark,
         }
     }
 
@@ -148,6 +153,12 @@ impl Disks {
     /// once in each view, and only after their epoch has committed.
     pub fn submit(&self, view: ViewId, request: DiskRequest) {
         self.post(Event::Requests(view, vec![request], self.awaited.clone()));
+    }
+
+    /// Comes before the requests that a durable mark has released. Every copy notes it before it changes.
+    pub fn handle_mark(&self, mark: Point) {
+        let mut newest = self.mark.lock();
+        *newest = mark.max(*newest);
     }
 
     /// Takes what another node's `send` was given.
@@ -295,6 +306,7 @@ struct Driver<O> {
     outside: O,
     status: Arc<Mutex<Status>>,
     test: Arc<Mutex<Test>>,
+    mark: Arc<Mutex<Point>>,
 }
 
 impl<O: Outside> Driver<O> {
@@ -332,6 +344,7 @@ impl<O: Outside> Driver<O> {
             Event::View(view) => self.enter_view(view),
             Event::Ruling(ruling) => self.replication.handle_ruling(&ruling, &mut self.outside),
             Event::Requests(view, requests, _awaited) => {
+                self.replication.handle_mark(*self.mark.lock());
                 self.replication.submit(view, requests, &mut self.outside)
             }
             Event::Message(from, message, _awaited) => {

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::fs::{AtFlags, Mode, OFlags, openat, statat};
+use spanvm_protection::redo::Point;
 use spanvm_units::{NodeId, ViewId};
 
 use crate::image::Image;
@@ -309,6 +310,10 @@ impl Storage for Folder {
 
     fn zero(&mut self, disk: usize, offset: u64, bytes: u64) -> io::Result<()> {
         self.copy_to_change()?.images[disk].zero(offset, bytes)
+    }
+
+    fn note_mark(&mut self, mark: Point) {
+        self.copy().images.iter_mut().for_each(|image| image.note_mark(mark));
     }
 
     /// Every disk gets the stamp, since one alone may be put back from a backup.

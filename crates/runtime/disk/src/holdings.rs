@@ -10,6 +10,7 @@ use std::cmp::Reverse;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
+use spanvm_protection::redo::Point;
 use spanvm_units::{NodeId, ViewId};
 
 use crate::checksums::read_stamp;
@@ -28,6 +29,8 @@ pub struct Holdings {
     pub copies: Vec<SealedCopy>,
     /// The latest numbers in any copy's stamp, even one that has lost its seal or has been discarded.
     pub furthest: Stamp,
+    /// The newest durable mark that a change to any copy rests on. A guest from older redo logs would meet a disk from its future.
+    pub mark: Point,
 }
 
 /// A complete copy.
@@ -61,7 +64,9 @@ impl Holdings {
         }
         for copy in layout::copies(folder, run)? {
             let files = (0..).map(|disk| layout::sums_path(&copy, disk)).take_while(|path| path.exists());
-            let stamps = Vec::from_iter(files.map(|path| read_stamp(&path)));
+            let headers = Vec::from_iter(files.map(|path| read_stamp(&path)));
+            holdings.mark = headers.iter().flatten().map(|&(_, mark)| mark).fold(holdings.mark, Point::max);
+            let stamps = Vec::from_iter(headers.iter().map(|header| header.map(|(stamp, _)| stamp)));
             let seal = layout::load_seal(folder, &copy).ok().flatten();
             let stamp = seal.as_ref().and_then(|seal| oldest(stamps.get(..seal.catalog.disks.len())?));
             let latest = stamps.into_iter().flatten().fold(Stamp::default(), Stamp::merge);
@@ -80,6 +85,7 @@ impl Holdings {
         self.lost_record = self.lost_record.take().or(other.lost_record);
         self.copies.extend(other.copies);
         self.furthest = self.furthest.merge(other.furthest);
+        self.mark = self.mark.max(other.mark);
     }
 
     /// The positions of the copies that nothing shows to be stale, the one that has got furthest first.

@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
+use spanvm_protection::redo::Point;
 
 use crate::audit::Audit;
 use crate::checksums::{Checksums, Sum};
@@ -112,6 +113,10 @@ impl Image {
         }
         self.data.zero(hole.clone())?;
         self.sums.zero(&hole)
+    }
+
+    pub fn note_mark(&mut self, mark: Point) {
+        self.sums.note_mark(mark);
     }
 
     /// Durably says what these edits, and no others, may leave until the next sync.

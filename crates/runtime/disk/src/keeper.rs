@@ -12,6 +12,7 @@
 use std::io;
 
 use spanvm_board::MAX_PENDING_DISK_BYTES;
+use spanvm_protection::redo::Point;
 use spanvm_units::{NodeId, Replica};
 
 use crate::cursor::Cursor;
@@ -197,7 +198,7 @@ impl<S: Storage> Keeper<S> {
         self.witness(run)?;
         match order {
             Order::Write { disk, extents } => self.write(*disk, extents),
-            Order::Change { edits, stamp } => self.change(edits, *stamp),
+            Order::Change { edits, stamp, mark } => self.change(edits, *stamp, *mark),
             &Order::Sync(stamp) => self.sync(stamp),
             Order::Begin { catalog, used_bytes } => self.begin(catalog, *used_bytes),
             &Order::Seal(stamp) => self.seal(stamp),
@@ -215,7 +216,8 @@ impl<S: Storage> Keeper<S> {
     }
 
     /// Nobody recovers from a copy that is being filled, so its seal does the syncing.
-    fn change(&mut self, edits: &[Edit], stamp: Stamp) -> io::Result<()> {
+    fn change(&mut self, edits: &[Edit], stamp: Stamp, mark: Point) -> io::Result<()> {
+        self.storage.note_mark(mark);
         for Span { disk, offset, bytes } in edits.iter().map(Edit::span) {
             self.catalog()?.check_range(disk, offset, bytes)?;
         }

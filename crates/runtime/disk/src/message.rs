@@ -5,6 +5,7 @@
 use std::io;
 
 use serde::{Deserialize, Serialize};
+use spanvm_protection::redo::Point;
 use spanvm_units::{Replica, ViewId};
 
 use crate::layout::lacks_room;
@@ -60,6 +61,8 @@ pub(crate) enum Order {
     Change {
         edits: Vec<Edit>,
         stamp: Stamp,
+        /// The durable mark that has released them, if the guest keeps redo logs.
+        mark: Point,
     },
     /// Blocks that fill a copy, or mend it.
     Write {

@@ -22,6 +22,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::io::ErrorKind;
 
 use spanvm_board::{DiskError, DiskOp, DiskRequest};
+use spanvm_protection::redo::Point;
 use spanvm_units::{DiskNews, MIN_COPIES, NodeId, Ruling, ViewId};
 
 use crate::fetch::{Fetch, Unmended};
@@ -126,6 +127,7 @@ impl Primary {
     pub fn submit(
         &mut self,
         requests: Vec<DiskRequest>,
+        mark: Point,
         own: &mut Keeper<impl Storage>,
         out: &mut impl Outside,
     ) {
@@ -147,13 +149,14 @@ impl Primary {
             }
             ids.push(id);
             if bytes >= FULL_CHANGE_BYTES {
-                let order = Order::Change { edits: std::mem::take(&mut edits), stamp: Stamp::default() };
+                let order =
+                    Order::Change { edits: std::mem::take(&mut edits), stamp: Stamp::default(), mark };
                 self.distribute(std::mem::take(&mut ids), order, own, out);
                 bytes = 0;
             }
         }
         if !ids.is_empty() {
-            self.distribute(ids, Order::Change { edits, stamp: Stamp::default() }, own, out);
+            self.distribute(ids, Order::Change { edits, stamp: Stamp::default(), mark }, own, out);
         }
     }
 

@@ -8,6 +8,7 @@ use std::io;
 use std::time::Duration;
 
 use spanvm_board::{DiskError, DiskRequest};
+use spanvm_protection::redo::Point;
 use spanvm_units::{DiskNews, NodeId, Ruling, ViewId};
 
 use crate::keeper::Keeper;
@@ -49,6 +50,7 @@ pub struct Replication<S> {
     early: Vec<(ViewId, Input)>,
     /// That of this node's sealed copy, or else what the primary last said.
     copy_size: CopySize,
+    mark: Point,
 }
 
 impl<S: Storage> Replication<S> {
@@ -59,6 +61,7 @@ impl<S: Storage> Replication<S> {
             primary: None,
             early: Vec::new(),
             copy_size: CopySize::default(),
+            mark: Point::default(),
         }
     }
 
@@ -81,6 +84,11 @@ impl<S: Storage> Replication<S> {
     /// view, and only after their epoch has committed.
     pub fn submit(&mut self, view: ViewId, requests: Vec<DiskRequest>, out: &mut impl Outside) {
         self.handle(view, Input::Requests(requests), out);
+    }
+
+    /// Takes the durable mark that has released the next requests.
+    pub fn handle_mark(&mut self, mark: Point) {
+        self.mark = mark;
     }
 
     /// Takes a message from another node.
@@ -183,7 +191,9 @@ impl<S: Storage> Replication<S> {
             return;
         }
         match (input, &mut self.primary) {
-            (Input::Requests(requests), Some(primary)) => primary.submit(requests, &mut self.keeper, out),
+            (Input::Requests(requests), Some(primary)) => {
+                primary.submit(requests, self.mark, &mut self.keeper, out)
+            }
             (Input::Requests(_), None) => panic!("only the node with the devices has disk requests"),
             (Input::Message(from, body), Some(primary)) => {
                 primary.handle_message(from, body, &mut self.keeper, out)

@@ -5,6 +5,7 @@ use std::io;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
+use spanvm_protection::redo::Point;
 use spanvm_units::{MIN_COPIES, NodeId, Replica, View, ViewId};
 
 use crate::{Catalog, Extent, RunId, Stamp};
@@ -172,6 +173,9 @@ pub trait Storage {
     }
     /// Writes zeros to the open copy.
     fn zero(&mut self, disk: usize, offset: u64, bytes: u64) -> io::Result<()>;
+    /// The next change rests on this durable mark, which must reach the disk before any of its data. Only a folder beside a redo log needs it.
+    fn note_mark(&mut self, _: Point) {}
+
     /// Makes every write so far survive a loss of power, and after them the stamp.
     /// If it fails for lack of room, no write is lost, and it may be called again. After any other failure some may be.
     fn sync(&mut self, stamp: Stamp) -> io::Result<()>;

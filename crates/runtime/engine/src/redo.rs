@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use spanvm_protection::redo::{Durability, Io, SegmentId, Writer};
+use spanvm_protection::redo::{Durability, Io, Point, SegmentId, Writer};
 use spanvm_sync::Mutex;
 use spanvm_units::Lane;
 
@@ -47,7 +47,12 @@ impl RedoLog {
         self.writer.lock().first_needed()
     }
 
-    /// The durable mark, and the members whose logs are late.
+    /// The durable mark.
+    pub fn mark(&self) -> Point {
+        self.writer.lock().mark()
+    }
+
+    /// That, and the members whose logs are late.
     pub fn durability(&self) -> Durability {
         self.writer.lock().durability()
     }

@@ -3,6 +3,7 @@
 use std::fs;
 
 use spanvm_control::{GuestState, GuestStatus, Rollback, Roster, Usage};
+use spanvm_disk::redo::Durability;
 use spanvm_disk::{Health, RunId};
 use spanvm_membership::State;
 use spanvm_units::NodeId;
@@ -67,7 +68,7 @@ pub(crate) fn status(run: RunId, guest: &Guest) -> Option<GuestStatus> {
             epoch: last.epoch,
             work_lost: last.work_lost,
         }),
-        detail: membership.advice.or_else(|| advice_on_logs(&durability.as_ref()?.late)),
+        detail: membership.advice.or_else(|| advice_on_logs(durability.as_ref()?)),
         disks,
         confirmed: guest.disks().confirmed(),
         suspension: membership.suspension,
@@ -78,10 +79,13 @@ pub(crate) fn status(run: RunId, guest: &Guest) -> Option<GuestStatus> {
     })
 }
 
-fn advice_on_logs(late: &[NodeId]) -> Option<String> {
+fn advice_on_logs(Durability { late, has_lapsed, .. }: &Durability) -> Option<String> {
     let nodes = Vec::from_iter(late.iter().map(NodeId::to_string)).join(" and node ");
-    match late {
+    match late[..] {
         [] => None,
+        _ if *has_lapsed => Some(format!(
+            "A power cut would lose the guest, until the redo log of node {nodes} has caught up. Its disk is full, failing or hung."
+        )),
         [_] => Some(format!(
             "The redo log of node {nodes} is behind, since its disk is full, failing or hung. A power cut would need every other node's folder."
         )),

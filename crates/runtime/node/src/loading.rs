@@ -88,7 +88,7 @@ fn receive(
     wire::send(client, &reply(segments.as_ref().map(drop)))?;
     let Ok(segments) = segments else { return Ok(None) };
     match next_request(client)? {
-        Request::Start(settings) if plan.view.shape.protect || !settings.is_durable => {
+        Request::Start(settings) if plan.view.shape.protect || !settings.durable.keeps_logs() => {
             Ok(Some((segments, settings)))
         }
         _ => Err(WireError::Malformed),

@@ -140,7 +140,7 @@ impl Node {
     /// Starts the guest that the node is reserved for.
     pub fn start_guest(&self, run: RunId, origin: Origin, settings: GuestSettings) {
         let proposed = std::mem::replace(&mut self.state.lock().settings, settings);
-        if (GuestSettings { is_durable: settings.is_durable, ..proposed }) != settings {
+        if (GuestSettings { durable: settings.durable, ..proposed }) != settings {
             tracing::warn!(
                 "this node takes the guest's settings in place of its environment's: {settings:?}"
             );

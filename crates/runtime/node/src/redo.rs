@@ -10,7 +10,7 @@ use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use spanvm_capacity::{free_disk_bytes, log_backlog_bytes};
-use spanvm_disk::redo::{Io, LOG_BYTES_PER_BYTE, Origin, SegmentId, Tuning, Writer};
+use spanvm_disk::redo::{Durable, Io, LOG_BYTES_PER_BYTE, Origin, SegmentId, Tuning, Writer};
 use spanvm_disk::{RedoAppender, RedoFiles, RunId, Whereabouts};
 use spanvm_engine::{Engine, RedoLog};
 use spanvm_units::{Member, PAGE_BYTES};
@@ -30,10 +30,17 @@ pub(crate) struct Keeper {
 
 impl Keeper {
     /// A node that has replayed its log goes on from its `origin`.
-    pub fn new(me: &Member, place: Whereabouts, run: RunId, origin: Option<&Origin>) -> io::Result<Self> {
+    pub fn new(
+        me: &Member,
+        place: Whereabouts,
+        run: RunId,
+        durable: Durable,
+        origin: Option<&Origin>,
+    ) -> io::Result<Self> {
         let first = RedoFiles::of(&place.path(), run).map_err(io::Error::other)?.unused_segment();
         let backlog_bytes = log_backlog_bytes(u64::from(me.budget_pages) * PAGE_BYTES as u64) as usize;
-        let tuning = Tuning { backlog_bytes, catch_up_bytes: backlog_bytes, ..Tuning::default() };
+        let may_lapse = durable == Durable::Auto;
+        let tuning = Tuning { backlog_bytes, catch_up_bytes: backlog_bytes, may_lapse, ..Tuning::default() };
         let (wake, wakes) = mpsc::sync_channel(1);
         let log = RedoLog::new(Writer::new(me.id, tuning, first, origin), move || _ = wake.try_send(()));
         Ok(Self { log: Arc::new(log), place, run, wakes })

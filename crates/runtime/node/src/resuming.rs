@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use spanvm_control::wire::{self, WireError};
 use spanvm_control::{GuestSettings, Replay, Reply, Request};
-use spanvm_disk::redo::ReplayError;
+use spanvm_disk::redo::{Durable, ReplayError};
 use spanvm_disk::{Holdings, Manifest, RunId, ShareReader, adopt_copy};
 use spanvm_engine::Share;
 use spanvm_engine::wire::Refused;
@@ -118,7 +118,12 @@ fn receive(
     let Ok((share, own)) = read else { return Ok(None) };
     match loading::next_request(client)? {
         Request::Resume { held, lost, settings } if can_go_on(node, &own, &held, lost) => {
-            let settings = GuestSettings { is_durable: log.is_some(), ..settings };
+            let durable = match &log {
+                Some(origin) if origin.may_lapse => Durable::Auto,
+                Some(_) => Durable::Always,
+                None => Durable::Never,
+            };
+            let settings = GuestSettings { durable, ..settings };
             Ok(Some((Origin::Snapshot { share, held, lost, log }, settings)))
         }
         _ => Err(WireError::Malformed),

@@ -17,16 +17,18 @@ pub struct Survival {
     /// Let output leave although one more loss would take the state behind it
     #[arg(long, conflicts_with = "no_protect")]
     unprotected_output: bool,
-    // With `always`, a power cut of all nodes costs seconds of work. It is hidden and off until the logs' format is fixed for later
-    // releases, and `make promises` has cut real power under it. Turn it on to test that: see `journal/redo-log.md`.
     /// Whether the nodes keep a log from which the guest resumes after all have lost power
-    #[arg(long, value_enum, default_value_t, hide = true)]
+    #[arg(long, value_enum, default_value_t)]
     durable: Durable,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, ValueEnum)]
 enum Durable {
+    /// On a cluster whose folders have the room, and for as long as their disks work
+    Auto,
+    /// Refuse to run without it, and hold output while two disks are bad
     Always,
+    /// Keep none
     #[default]
     Never,
 }
@@ -47,7 +49,11 @@ impl Survival {
             parities,
             evict_after_s: evict_after.and_then(|patience| patience.0),
             unprotected_output,
-            is_durable: durable == Durable::Always,
+            durable: match durable {
+                Durable::Auto => spanvm_client::Durable::Auto,
+                Durable::Always => spanvm_client::Durable::Always,
+                Durable::Never => spanvm_client::Durable::Never,
+            },
         }
     }
 }

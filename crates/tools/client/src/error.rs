@@ -252,8 +252,8 @@ pub enum Error {
         "another build of spanvm made the snapshot, in a format that this one does not know: resume with that one"
     )]
     SnapshotOfAnotherBuild,
-    #[error("the guest cannot go on from its redo logs until the right folders are back, and they are left as they are: {}", .0.join("; "))]
-    Logs(Vec<String>),
+    #[error("the guest cannot go on from its redo logs until the right folders are back, and they are left as they are: {}", .reasons.join("; "))]
+    Logs { reasons: Vec<String>, has_silence: bool },
     #[error("only a protected guest can keep redo logs: run it on three nodes or more")]
     NotDurable,
     #[error(

@@ -61,6 +61,7 @@ pub use sizing::machine::MachineOptions;
 pub use sizing::plan::{Forecast, PlanOptions, plan};
 pub use sizing::protection::{Parities, Protection};
 pub use sizing::storage::StorageOptions;
+pub use spanvm_disk::redo::Durable;
 pub use spanvm_disk::{RunId, Unchecked};
 pub use streams::host_files::pass_read_errors;
 pub use streams::stdin::OtherStdin;

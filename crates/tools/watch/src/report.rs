@@ -24,6 +24,8 @@ pub struct Report {
     pub survives: usize,
     /// Whether its nodes keep redo logs, so that it would survive a loss of power on all.
     pub durable: bool,
+    /// About the most that the log takes of each folder, if they keep any.
+    pub redo_log_bytes: Option<u64>,
     /// What is left of the repair after a loss, or of the parity that a join or a drain needs.
     pub repair: Option<Repair>,
     /// Whether it has stopped because its nodes have died, and not because it ended or was told to.
@@ -147,6 +149,7 @@ impl Report {
             protected: false,
             survives: 0,
             durable: false,
+            redo_log_bytes: None,
             repair: None,
             lost: false,
             suspended: false,
@@ -204,7 +207,12 @@ impl Report {
             Some(repair) => format!("not protected, {repair}"),
             None => "not protected".into(),
         };
-        format!("{}, {protection}{}", self.state, if self.durable { ", and durable" } else { "" })
+        let logs = match self.redo_log_bytes {
+            Some(most) if self.durable => format!(", and durable in logs of up to {}", bytes(most as f64)),
+            Some(_) => ", and not durable for now".into(),
+            None => String::new(),
+        };
+        format!("{}, {protection}{logs}", self.state)
     }
 
     /// The size of the guest, and its last commit.

@@ -74,6 +74,9 @@ pub enum Figure {
     /// `protection_cost`
     #[value(alias = "protection_cost")]
     Protection,
+    /// `durable_cost`: with `--durable always`, over without
+    #[value(alias = "durable_cost")]
+    Durable,
     /// `crash_cost_s`
     #[value(alias = "crash_cost_s")]
     Crash,
@@ -96,6 +99,8 @@ pub enum Figure {
 pub(super) enum Setup {
     Protected,
     Unprotected,
+    /// Protected, with redo logs.
+    Durable,
     /// One node's cores with all the RAM.
     OneNode,
     /// Protected, and a node dies halfway.
@@ -113,6 +118,7 @@ impl fmt::Display for Setup {
         f.pad(match self {
             Self::Protected => "protected",
             Self::Unprotected => "unprotected",
+            Self::Durable => "durable",
             Self::OneNode => "one_node",
             Self::Crash => "crash",
             Self::Delayed => "delayed",
@@ -162,6 +168,7 @@ impl Options {
         let needs = |figure| match figure {
             _ if self.only == Some(Side::Qemu) => vec![],
             Figure::Protection => vec![main, Setup::Unprotected],
+            Figure::Durable if main == Setup::Protected => vec![main, Setup::Durable],
             Figure::VsOneNode if many => vec![main, Setup::OneNode],
             Figure::Crash if main == Setup::Protected => vec![main, Setup::Crash],
             Figure::Delayed if many => vec![Setup::Delayed],
@@ -181,7 +188,7 @@ impl Options {
 
     pub(super) fn protects(&self, setup: Setup) -> bool {
         match setup {
-            Setup::Protected | Setup::Crash => true,
+            Setup::Protected | Setup::Durable | Setup::Crash => true,
             Setup::Unprotected | Setup::OneNode => false,
             Setup::Delayed | Setup::Tight | Setup::Halved => self.protects(self.main_setup()),
         }

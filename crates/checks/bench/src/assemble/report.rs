@@ -96,6 +96,9 @@ impl Report<'_> {
         {
             figures.keep_worst("protection_cost", protected / unprotected, f64::max);
         }
+        if let Some(durable) = self.seconds(Setup::Durable) {
+            figures.keep_worst("durable_cost", durable / main, f64::max);
+        }
         if let Some(crashed) = self.seconds(Setup::Crash) {
             figures.keep_worst("crash_cost_s", crashed - main, f64::max);
         }

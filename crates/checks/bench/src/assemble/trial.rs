@@ -181,6 +181,7 @@ impl<'a> Trial<'a> {
             added_round_trip_us: options.added_round_trip_us(setup),
             allow_hub: !matches!(setup, Setup::Tight | Setup::Halved),
             protect: options.protects(setup),
+            is_durable: setup == Setup::Durable,
             crash: (setup == Setup::Crash).then(|| Crash { after: halfway(), victim: seed as usize }),
             ..options.flags.guest(nodes, cpus, self.guest_mib)
         }

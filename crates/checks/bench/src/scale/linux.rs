@@ -98,6 +98,7 @@ fn cluster(options: &Options) -> Spanvm {
         added_round_trip_us: 0,
         allow_hub: true,
         protect: true,
+        is_durable: false,
         disk: None,
         crash: None,
         timeout: Duration::from_secs(flags.timeout),

@@ -34,6 +34,8 @@ pub(crate) struct Drive {
     pub hangs_until: Duration,
     /// Every sync fails before this.
     pub fails_until: Duration,
+    /// The end of the last hang, failure or pause, until the log has been seen to be on time after it.
+    pub excused_until: Option<Duration>,
 }
 
 impl Drive {
@@ -46,10 +48,8 @@ impl Drive {
                     assert!(earlier.is_none(), "{:?} is made twice", header.segment);
                 }
                 let (segment, encoder) = self.open.as_mut().expect("a log begins with a header");
-                // A log that is spared may be so far behind that its open segment has been freed.
-                if let Some(file) = folder.segments.get_mut(segment) {
-                    encoder.encode(&record, &mut file.bytes);
-                }
+                let file = folder.segments.get_mut(segment).expect("an open segment is never freed");
+                encoder.encode(&record, &mut file.bytes);
             }
             Io::Sync => {
                 let longest_micros =

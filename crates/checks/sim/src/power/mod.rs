@@ -27,9 +27,13 @@ use self::outside::Outside;
 use crate::faults::{Fault, LOOK_AGAIN, RECOVERY_GRACE};
 use crate::node::Node;
 use crate::world::{Event, World};
-use crate::{Faults, Violation, Work};
+use crate::{Faults, Violation, Work, ensure};
 
 const PROBES_PER_RUN: f64 = 6.0;
+/// For how long bad disks may hold output, beside logs that lapse.
+const LONGEST_HOLD: Duration = Duration::from_secs(5);
+/// Longer than any sync takes that began during a hang, a failure or a pause.
+const AFTERMATH: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(crate) enum Step {
@@ -58,6 +62,10 @@ pub(crate) struct Power {
     outside: Outside,
     /// The newest durable mark that any node has known.
     mark: Point,
+    /// Whether that is only a commit, since the logs have lapsed.
+    has_lapsed: bool,
+    /// When the mark last moved, or the guest last lacked a node.
+    moved_at: Duration,
     /// The commit from which on any one folder may be missing, unless a member has been lost since.
     pub redundant_from: Option<Point>,
     /// From the first node's loss of power until the resume.
@@ -84,6 +92,9 @@ impl World {
         let faults = self.scenario.setup.faults;
         if !faults.stops_all_nodes() {
             return false;
+        } else if faults == Faults::PowerAndLapses {
+            let step = if self.rng.random_ratio(2, 3) { Step::Trouble } else { Step::Cut };
+            self.plan_power_step(Duration::ZERO, step);
         } else if faults == Faults::PowerAndBadLogs && self.rng.random_ratio(1, 3) {
             self.plan_power_step(Duration::ZERO, Step::Trouble);
         } else if faults != Faults::Power && self.rng.random_ratio(2, 3) {
@@ -128,6 +139,7 @@ impl World {
             Step::Attend => {
                 Vec::from_iter(self.nodes.keys().copied()).into_iter().for_each(|id| self.attend(id));
                 self.plan_power_step(LOOK_AGAIN, step);
+                self.judge_hold()?;
             }
             Step::Probe { repeats: false } => self.probe()?,
             Step::Probe { repeats: true } => {
@@ -136,7 +148,14 @@ impl World {
                 self.plan_power_step(delay, step);
             }
             Step::Cut if self.power.is_cut => {}
-            Step::Cut if self.power.mark == Point::default() => self.plan_power_step(LOOK_AGAIN, step),
+            Step::Cut if self.power.mark == Point::default() || self.power.has_lapsed => {
+                self.plan_power_step(LOOK_AGAIN, step)
+            }
+            // They might lapse before the last node has gone.
+            Step::Cut if self.scenario.setup.faults == Faults::PowerAndLapses => {
+                self.cut_power(Duration::ZERO);
+                Vec::from_iter(self.nodes.keys().copied()).into_iter().for_each(|id| self.switch_off(id));
+            }
             Step::Cut => {
                 let spreads = [Duration::ZERO, 30 * self.scenario.latency, Duration::from_secs(6)];
                 let spread = *spreads.choose(&mut self.rng).expect("there are choices");
@@ -239,17 +258,46 @@ impl World {
         judged.unwrap_or(Ok(()))
     }
 
-    pub fn note_mark(&mut self, id: NodeId) {
-        let Some(Durability { mark, late }) = self.nodes[&id].host.redo_log().map(|it| it.durability())
+    /// A log may call itself late only for what has been done to its disk or its node.
+    pub fn note_mark(&mut self, id: NodeId) -> Result<(), Violation> {
+        let Some(Durability { mark, late, has_lapsed, .. }) =
+            self.nodes[&id].host.redo_log().map(|it| it.durability())
         else {
-            return;
+            return Ok(());
         };
-        // Where nothing but the power fails, no log has an excuse.
-        if !late.is_empty() && self.scenario.setup.faults != Faults::Power {
+        let excuse = &mut self.power.drives.entry(id).or_default().excused_until;
+        excuse.take_if(|end| self.now > *end + AFTERMATH && !late.contains(&id));
+        ensure!(
+            excuse.is_some() || !late.contains(&id),
+            "node {id} calls its log late, and its disk is well"
+        );
+        if !late.is_empty() {
             self.coverage.spared_marks += u64::from(mark > self.power.mark);
             (self.power.redundant_from, self.power.has_had_late_log) = (None, true);
         }
-        self.power.mark = self.power.mark.max(mark);
+        if (mark, !has_lapsed) > (self.power.mark, !self.power.has_lapsed) {
+            self.coverage.lapses += u64::from(has_lapsed && !self.power.has_lapsed);
+            (self.power.mark, self.power.has_lapsed, self.power.moved_at) = (mark, has_lapsed, self.now);
+        }
+        Ok(())
+    }
+
+    pub fn excuse_log(&mut self, id: NodeId, until: Duration) {
+        let excuse = &mut self.power.drives.entry(id).or_default().excused_until;
+        *excuse = Some(until).max(*excuse);
+    }
+
+    /// The guest prints all the time, so its output stands still for as long as the mark does.
+    fn judge_hold(&mut self) -> Result<(), Violation> {
+        if self.view.members.iter().any(|member| !self.nodes.contains_key(&member.id)) {
+            self.power.moved_at = self.now;
+        }
+        let is_held = self.now > self.power.moved_at + LONGEST_HOLD;
+        ensure!(
+            !is_held || self.scenario.setup.faults != Faults::PowerAndLapses,
+            "bad disks hold the output"
+        );
+        Ok(())
     }
 
     /// The replicas serve no view but the newest.
@@ -283,6 +331,7 @@ impl World {
         for &id in Vec::from_iter(nodes.choose_multiple(&mut self.rng, count.min(nodes.len()))) {
             let (drive, hangs) = (self.power.drives.entry(id).or_default(), self.rng.random());
             *if hangs { &mut drive.hangs_until } else { &mut drive.fails_until } = self.now + lasts;
+            self.excuse_log(id, self.now + lasts);
             self.note(format!(
                 "the disk of node {id} {} for {lasts:?}",
                 if hangs { "hangs" } else { "fails" }
@@ -327,10 +376,7 @@ impl World {
             .extend(status.replicas.iter().filter(|it| it.seeded).map(|it| (status.view, it.node)));
         let has_repair = !view.inheritances.is_empty() || view.stripes.iter().any(|stripe| !stripe.seeded);
         let is_whole = status.protected && (!has_repair || status.survives == view.shape.tolerance.losses());
-        let is_on_time = |node: &Node| {
-            self.scenario.setup.faults == Faults::Power
-                || node.host.redo_log().is_none_or(|it| it.durability().late.is_empty())
-        };
+        let is_on_time = |node: &Node| node.host.redo_log().is_none_or(|it| it.durability().late.is_empty());
         if is_whole
             && self.nodes.values().all(is_on_time)
             && [view.id, status.view] == [self.view.id; 2]
@@ -375,6 +421,7 @@ impl World {
             backlog_bytes: kib([8, 64, 1024]),
             catch_up_bytes: kib([0, 4, 64]),
             sync_interval: Duration::from_millis(self.rng.random_range(50..2000)),
+            may_lapse: self.scenario.setup.faults == Faults::PowerAndLapses,
         }
     }
 

@@ -48,15 +48,16 @@ impl World {
         surveys: &[Survey],
         lacks_folder: bool,
     ) -> Result<Option<Recovery>, Violation> {
-        let recovery =
-            Recovery::choose(surveys, Point::default()).map_err(|why| why.to_string()).and_then(|mut it| {
-                it.held.check().map_err(|flaw| flaw.to_string())?;
-                let good = self.good_copies(&it).ok_or("no copy of the disks is left")?;
-                it.correct_replicas(&good);
-                let view = view_after_suspension(Arc::new(it.held.clone()), it.lost);
-                let view = view.ok_or("membership cannot do without the missing folder")?;
-                view.check().map(|()| it).map_err(|flaw| flaw.to_string())
-            });
+        // Only the client and the copies of the disks are sure to know of a lapse.
+        let shown = if self.power.has_lapsed { self.power.mark } else { Point::default() };
+        let recovery = Recovery::choose(surveys, shown).map_err(|why| why.to_string()).and_then(|mut it| {
+            it.held.check().map_err(|flaw| flaw.to_string())?;
+            let good = self.good_copies(&it).ok_or("no copy of the disks is left")?;
+            it.correct_replicas(&good);
+            let view = view_after_suspension(Arc::new(it.held.clone()), it.lost);
+            let view = view.ok_or("membership cannot do without the missing folder")?;
+            view.check().map(|()| it).map_err(|flaw| flaw.to_string())
+        });
         let mark = self.power.mark;
         match recovery {
             Ok(recovery) => {
@@ -73,7 +74,10 @@ impl World {
             Err(why) => {
                 let is_promised =
                     !lacks_folder || self.power.redundant_from.is_some_and(|first| first <= mark);
-                ensure!(mark == Point::default() || !is_promised, "there is no recovery for {mark:?}: {why}");
+                ensure!(
+                    mark == Point::default() || self.power.has_lapsed || !is_promised,
+                    "there is no recovery for {mark:?}: {why}"
+                );
                 self.coverage.refused_recoveries += 1;
                 Ok(None)
             }

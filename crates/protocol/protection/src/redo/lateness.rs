@@ -1,13 +1,16 @@
 //! The members whose disks hold their logs up.
 //!
 //! Each speaks for its own disk. It is *late* once that has failed or has finished nothing for a while, and until it has synced again.
-//! One late member is *spared*: output goes on without it, and its folder is the one that a recovery may lack. Two are never spared, so a
-//! stall of a disk that all share costs only time.
+//! One late member is *spared*: output goes on without it, and its folder is the one that a recovery may lack. Two are never spared: output
+//! then waits, or the logs lapse.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use spanvm_planted::planted;
 use spanvm_units::{MIN_PROTECTED_MEMBERS, NodeId, View};
+
+use super::Point;
 
 /// How long one step of a disk's work may take. Output may wait for 5 s in all.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -16,8 +19,14 @@ const HEARING: Duration = Duration::from_secs(1);
 /// A log that holds no commit up is kept for longer, since a new one costs a sweep of all its columns.
 const LONG_HEARING: Duration = Duration::from_secs(10);
 
+/// How long the others may take to spare a late member, before the logs lapse.
+const SPARING: Duration = Duration::from_secs(1);
+
 #[derive(Debug, Default)]
 pub(super) struct Lateness {
+    now: Duration,
+    /// The first commit beside a late member that the logs have yet to make durable, and its time.
+    owed: Option<(Point, Duration)>,
     /// Since when this node's disk has been at one step.
     busy_since: Option<Duration>,
     /// Since when that step has been known to be overdue.
@@ -34,7 +43,9 @@ impl Lateness {
 
     /// Says whether the step is overdue.
     pub fn handle_time(&mut self, now: Duration) -> bool {
-        if self.busy_since.is_some_and(|since| now >= since + PATIENCE) {
+        self.now = now;
+        let patience = if planted("hasty-lateness") { Duration::from_millis(20) } else { PATIENCE };
+        if self.busy_since.is_some_and(|since| now >= since + patience) {
             self.overdue_since.get_or_insert(now);
         }
         self.overdue_since.is_some()
@@ -44,6 +55,16 @@ impl Lateness {
     pub fn is_hopeless(&self, now: Duration, holds_commits_up: bool) -> bool {
         let hearing = if holds_commits_up { HEARING } else { LONG_HEARING };
         self.overdue_since.is_some_and(|since| now >= since + hearing)
+    }
+
+    /// There is a commit beside a late member. Says whether the logs have long failed to make such a one durable.
+    pub fn handle_owed(&mut self, point: Point) -> bool {
+        self.now >= self.owed.get_or_insert((point, self.now)).1 + SPARING
+    }
+
+    /// They owe nothing up to this commit.
+    pub fn handle_settled(&mut self, point: Point) {
+        self.owed.take_if(|(owed, _)| *owed <= point);
     }
 
     /// A node's threads may overtake each other with such news.

@@ -10,6 +10,25 @@ use spanvm_units::{Epoch, NodeId, View};
 
 use super::Point;
 
+/// Whether a guest keeps redo logs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Durable {
+    /// It does if its folders have the room. They lapse while bad disks would hold its output.
+    Auto,
+    /// It does, and shows nothing that they lack.
+    Always,
+    /// It does not.
+    #[default]
+    Never,
+}
+
+impl Durable {
+    /// Whether a guest that has started with this does.
+    pub fn keeps_logs(self) -> bool {
+        self != Self::Never
+    }
+}
+
 /// What one member's log says to another's. It may come before or after its view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum News {
@@ -19,6 +38,8 @@ pub enum News {
     Synced(Span),
     /// From that node: the durable mark.
     Durable(Point),
+    /// From that node: the logs have lapsed, and this commit counts as the mark.
+    Lapsed(Point),
     /// To all: how often the sender has become late, or has ceased to be.
     Late(u64),
 }

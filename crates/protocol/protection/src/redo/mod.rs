@@ -8,6 +8,9 @@
 //! *durable mark* is the last commit that every member has synced as one, or all but one that it spares. Output waits for it, and so does
 //! the freeing of segments.
 //!
+//! Logs that may *lapse* never hold output for bad disks. While they cannot do without those, every commit is taken for the mark. Whoever
+//! passes anything of the guest on, be it a client or a copy of the disks, first notes the mark behind it. So the older logs are refused.
+//!
 //! | File | |
 //! |---|---|
 //! | `record` | What is in a log, and its bytes. |
@@ -28,10 +31,10 @@ mod survey;
 mod sweep;
 mod writer;
 
-pub use marks::News;
-pub use record::{Commit, Decoder, Encoder, Header, Link, Point, Record, Rows, SegmentId};
+pub use marks::{Durable, News};
+pub use record::{Commit, Decoder, Encoder, FORMAT, Header, Link, Point, Record, Rows, SegmentId};
 pub use recovery::{Recovery, Unrecoverable};
 pub use replay::{Replay, ReplayError, Replayed};
 pub use survey::{Origin, Survey};
-pub use sweep::{LOG_BYTES_PER_BYTE, Request, Swept};
+pub use sweep::{LOG_BYTES_PER_BYTE, Request, Swept, most_log_bytes, most_log_bytes_in};
 pub use writer::{Durability, Io, Tuning, Writer};

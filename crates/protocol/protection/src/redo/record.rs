@@ -4,6 +4,9 @@
 //! its tail. Each record has its length, and a checksum of all that its segment has up to there. So a hole or a torn write ends the
 //! segment, whatever has reached the disk behind it.
 //!
+//! Logs outlive releases. A header begins with the number of its segment's [format](FORMAT), and views are JSON, so that they can gain
+//! fields. Deltas and checkpoints are as in a share, and may only gain variants. `tests/formats` has a log of each format.
+//!
 //! This file is part of the wire format: see `make protocol`.
 
 use std::collections::BTreeSet;
@@ -16,6 +19,8 @@ use spanvm_units::{Epoch, NodeId, PageNumber, View, ViewId};
 
 use crate::{Changes, Holding, Message};
 
+/// The format of the segments that this build writes, and the only one that there has been.
+pub const FORMAT: u8 = 1;
 const LENGTH_BYTES: usize = 4;
 const CHECKSUM_BYTES: usize = 4;
 
@@ -44,12 +49,17 @@ pub struct Link {
 /// The start of a segment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {
+    /// [`FORMAT`]. It stays the first field of the first variant.
+    pub format: u8,
     /// Its number.
     pub segment: SegmentId,
     /// The member that wrote it.
     pub node: NodeId,
     /// The view that it begins in.
+    #[serde(with = "json")]
     pub view: Arc<View>,
+    /// Whether the guest lets its logs lapse.
+    pub may_lapse: bool,
     /// The commit that it goes on from, unless it begins a log. Whatever follows that commit in its own segment is void.
     pub follows: Option<Link>,
 }
@@ -97,7 +107,7 @@ pub enum Record {
     /// A segment begins.
     Header(Header),
     /// A view begins, and the open batch is void.
-    View(Arc<View>),
+    View(#[serde(with = "json")] Arc<View>),
     /// Deltas, as a home sent them. The log does not look into them.
     Deltas(PageNumber, Message),
     /// Rows of the sweep.
@@ -174,6 +184,12 @@ impl<R: Read> Decoder<R> {
         if checksum != self.checksum.clone().finalize().to_le_bytes() {
             return Ok(None);
         }
+        if let [0, format, ..] = framed[LENGTH_BYTES..]
+            && format != FORMAT
+        {
+            let why = format!("it is of format {format}, which takes another release of spanvm");
+            return Err(io::Error::new(io::ErrorKind::Unsupported, why));
+        }
         let record = postcard::from_bytes(&framed[LENGTH_BYTES..]);
         record.map(Some).map_err(|why| io::Error::new(io::ErrorKind::InvalidData, why))
     }
@@ -182,5 +198,19 @@ impl<R: Read> Decoder<R> {
     fn fill(&mut self, bytes: usize) -> io::Result<&[u8]> {
         self.bytes.by_ref().take(bytes as u64).read_to_end(&mut self.buffer)?;
         Ok(&self.buffer)
+    }
+}
+
+/// A field as a string of JSON.
+mod json {
+    use serde::de::DeserializeOwned;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+
+    pub fn serialize<S: Serializer>(value: &impl Serialize, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_str(&serde_json::to_string(value).map_err(ser::Error::custom)?)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>, T: DeserializeOwned>(from: D) -> Result<T, D::Error> {
+        serde_json::from_str(<&str>::deserialize(from)?).map_err(de::Error::custom)
     }
 }

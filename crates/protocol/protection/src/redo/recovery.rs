@@ -27,6 +27,8 @@ pub struct Recovery {
     pub origins: Vec<(usize, Origin)>,
     /// The member that has none. Membership must say whether the guest can do without it.
     pub lost: Option<NodeId>,
+    /// Whether the guest was being suspended when it stopped, so that only the user may have it go on.
+    pub was_suspended: bool,
 }
 
 /// Why it cannot. More folders may change that.
@@ -73,9 +75,11 @@ impl Recovery {
             }
 
             let mut held = held_view(view, point, &origins, &lacking);
-            held.id = surveys.iter().map(|survey| survey.last_view).fold(point.view, Ord::max).next();
+            let last_view = surveys.iter().map(|survey| survey.last_view).fold(point.view, Ord::max);
+            held.id = last_view.next();
+            let was_suspended = surveys.iter().any(|survey| survey.last_held_view == last_view);
             if lacking.len() + usize::from(!held.inheritances.is_empty()) <= 1 {
-                return Ok(Self { point, held, lost: lacking.first().copied(), origins });
+                return Ok(Self { point, held, lost: lacking.first().copied(), origins, was_suspended });
             } else if !planted("older-commit") {
                 return Err(Unrecoverable::Missing(lacking));
             }

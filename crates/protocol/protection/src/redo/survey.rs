@@ -30,6 +30,9 @@ pub struct Survey {
     /// The newest durable mark on record.
     pub(super) mark: Point,
     pub(super) last_view: ViewId,
+    /// The newest view that a suspension has held.
+    pub(super) last_held_view: ViewId,
+    may_lapse: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,6 +51,8 @@ pub struct Origin {
     pub view: Arc<View>,
     /// The segments to replay, each with the last commit that counts in it.
     pub links: Vec<Link>,
+    /// Whether the guest lets its logs lapse, which it does for life.
+    pub may_lapse: bool,
     pub(super) columns: BTreeSet<Holding>,
     pub(super) lap: Option<(SegmentId, Lap)>,
 }
@@ -61,6 +66,7 @@ impl Survey {
             return Ok(());
         }
         let (node, mut view) = (header.node, header.view);
+        self.may_lapse = header.may_lapse;
         self.follows.insert(segment, header.follows);
         self.lives.entry(node).and_modify(|first| *first = view.id.min(*first)).or_insert(view.id);
         if self.commits.get(&self.mark).is_some_and(|durable| segment < durable.segment) {
@@ -79,6 +85,9 @@ impl Survey {
             }
         }
         self.last_view = self.last_view.max(view.id);
+        if view.is_held() {
+            self.last_held_view = self.last_held_view.max(view.id);
+        }
         Ok(())
     }
 
@@ -107,6 +116,7 @@ impl Survey {
             node: *node,
             view: view.clone(),
             links,
+            may_lapse: self.may_lapse,
             columns: commit.columns.clone(),
             lap: commit.lap.clone(),
         })

@@ -9,7 +9,7 @@
 use std::collections::BTreeSet;
 
 use spanvm_planted::planted;
-use spanvm_units::{Code, NodeId, View};
+use spanvm_units::{Code, NodeId, PAGE_BYTES, Room, View};
 
 use super::record::Lap;
 use super::recovery::stripes_to_go_on_with;
@@ -60,6 +60,16 @@ struct Cursor {
     row: usize,
     /// How many bytes it may still sweep. The row that crosses zero is owed.
     credit: isize,
+}
+
+/// The most that a log takes of its folder, for so many bytes of slabs and parity.
+pub fn most_log_bytes(held_bytes: u64) -> u64 {
+    LOG_BYTES_PER_BYTE * held_bytes + 2 * Tuning::default().least_lap_bytes as u64
+}
+
+/// The same for a member of a view.
+pub fn most_log_bytes_in(room: &Room) -> u64 {
+    most_log_bytes((room.home_pages + room.parity_pages) * PAGE_BYTES as u64)
 }
 
 /// The columns that a view has a node sweep.

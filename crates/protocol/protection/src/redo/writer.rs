@@ -15,13 +15,13 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use spanvm_planted::planted;
-use spanvm_units::{Epoch, NodeId, PageNumber, View, ViewId};
+use spanvm_units::{Code, Epoch, NodeId, PageNumber, View, ViewId};
 
 use super::lateness::Lateness;
 use super::marks::{News, Span, Spans};
 use super::record::Lap;
-use super::sweep::{Request, Sweep, Swept};
-use super::{Commit, Header, Link, Origin, Point, Record, SegmentId};
+use super::sweep::{Request, Sweep, Swept, most_log_bytes_in};
+use super::{Commit, FORMAT, Header, Link, Origin, Point, Record, SegmentId};
 use crate::Message;
 
 /// Sizes and times, on which no safety rests.
@@ -37,6 +37,8 @@ pub struct Tuning {
     pub catch_up_bytes: usize,
     /// The most work that a power cut takes back, if no output has waited.
     pub sync_interval: Duration,
+    /// Whether the logs lapse where output would wait for bad disks. All members must agree.
+    pub may_lapse: bool,
 }
 
 /// Something for the disk to do, after all that came before. After a failure, call [`Writer::handle_failure`].
@@ -53,8 +55,12 @@ pub enum Io {
 pub struct Durability {
     /// The last commit that would survive a loss of power on every node.
     pub mark: Point,
-    /// The members whose disks are full, failing or hung. With two, output waits.
+    /// The members whose disks are full, failing or hung. With two, output waits or the logs lapse.
     pub late: Vec<NodeId>,
+    /// Whether the mark is only a commit, which would not survive that.
+    pub has_lapsed: bool,
+    /// The most that this node's log takes of its folder, in this view.
+    pub most_bytes: u64,
 }
 
 /// One node's log, in one life.
@@ -79,6 +85,9 @@ pub struct Writer {
     /// The commits from which on no segment before another is needed, and that the mark has yet to pass.
     new_bases: VecDeque<(Point, SegmentId)>,
     first_needed: SegmentId,
+    /// The segment that the disk is at, or will begin with. A log that is spared may be far behind the mark.
+    open: SegmentId,
+    most_bytes: u64,
     queue: VecDeque<(Io, usize)>,
     queued_bytes: usize,
 
@@ -92,6 +101,7 @@ pub struct Writer {
     awaited: Point,
     spans: Spans,
     mark: Point,
+    has_lapsed: bool,
     news: Vec<(NodeId, News)>,
 }
 
@@ -121,6 +131,7 @@ impl Default for Tuning {
             backlog_bytes: 256 << 20,
             catch_up_bytes: 64 << 20,
             sync_interval: Duration::from_secs(5),
+            may_lapse: false,
         }
     }
 }
@@ -151,6 +162,8 @@ impl Writer {
             lap_start,
             new_bases: VecDeque::new(),
             first_needed: SegmentId::default(),
+            open: first,
+            most_bytes: 0,
             queue: VecDeque::new(),
             queued_bytes: 0,
             appended: None,
@@ -160,6 +173,7 @@ impl Writer {
             awaited: Point::default(),
             spans: Spans::default(),
             mark: Point::default(),
+            has_lapsed: false,
             news: Vec::new(),
         }
     }
@@ -170,6 +184,7 @@ impl Writer {
         self.committed = view.resume.as_ref().map_or(Epoch(0), |resume| resume.epoch);
         self.sweep.enter_view(view, self.me, shards);
         self.spans.forget_before(view);
+        self.most_bytes = view.room(self.me).as_ref().map_or(0, most_log_bytes_in);
         if self.view.replace(view.clone()).is_some() {
             self.append(Record::View(view.clone()));
         } else {
@@ -216,6 +231,10 @@ impl Writer {
                 self.begin_segment();
             }
         }
+        let point = Point { view: self.view().id, epoch };
+        if self.tuning.may_lapse && self.view().devices == self.me && self.lapses_at(point) {
+            self.tell_all(News::Lapsed(point));
+        }
     }
 
     /// On the node with the devices: output waits for an epoch that has just been cut.
@@ -230,13 +249,17 @@ impl Writer {
             News::Synced(span) => {
                 self.spans.insert(from, span);
                 let view = self.view.as_ref().filter(|view| view.devices == self.me);
-                if let Some(mark) = view.and_then(|view| self.spans.common(view)).filter(|&it| it > self.mark)
-                {
-                    self.tell_all(News::Durable(mark));
+                let Some(common) = view.and_then(|view| self.spans.common(view)) else { return };
+                self.lateness.handle_settled(common);
+                if (common, true) > (self.mark, !self.has_lapsed) {
+                    self.tell_all(News::Durable(common));
                 }
             }
-            News::Durable(mark) => {
-                self.mark = self.mark.max(mark);
+            News::Durable(mark) | News::Lapsed(mark) => {
+                let is_durable = matches!(news, News::Durable(_));
+                if (mark, is_durable) > (self.mark, !self.has_lapsed) {
+                    (self.mark, self.has_lapsed) = (mark, !is_durable);
+                }
                 self.free_for(self.mark);
             }
             News::Late(changes) => self.lateness.handle_changes(from, changes),
@@ -247,8 +270,8 @@ impl Writer {
     pub fn handle_time(&mut self, now: Duration) {
         if self.lateness.handle_time(now) {
             self.set_late(true);
-            let is_alone = self.lateness.is_alone(self.me, self.view());
-            if is_alone && self.lateness.is_hopeless(now, self.is_behind()) {
+            let is_dispensable = self.tuning.may_lapse || self.lateness.is_alone(self.me, self.view());
+            if is_dispensable && self.lateness.is_hopeless(now, self.is_behind()) {
                 self.handle_failure();
             }
         }
@@ -267,7 +290,8 @@ impl Writer {
     /// That, and who is late.
     pub fn durability(&self) -> Durability {
         let late = self.view.as_ref().map(|view| self.lateness.members(view));
-        Durability { mark: self.mark, late: late.unwrap_or_default() }
+        let Self { mark, has_lapsed, most_bytes, .. } = *self;
+        Durability { mark, late: late.unwrap_or_default(), has_lapsed, most_bytes }
     }
 
     /// Whether the log has every column of its view, or is dropped. Until then the view is not whole, so what stands in for them is
@@ -302,6 +326,9 @@ impl Writer {
         self.lateness.handle_step(self.queue.front().map(|_| now));
         let (io, bytes) = self.queue.pop_front()?;
         self.queued_bytes -= bytes;
+        if let Io::Append(Record::Header(header)) = &io {
+            self.open = header.segment;
+        }
         Some(io)
     }
 
@@ -342,7 +369,7 @@ impl Writer {
         (self.queue, self.queued_bytes) = Default::default();
         (self.last_commit, self.appended, self.syncing, self.synced) = Default::default();
         self.segment = self.segment.next();
-        (self.base, self.lap_start) = (self.segment, self.segment);
+        (self.base, self.lap_start, self.open) = (self.segment, self.segment, self.segment);
         self.lateness.handle_step(None);
         self.free_after_next_commit();
         self.set_late(true);
@@ -369,7 +396,7 @@ impl Writer {
 
     /// The folder's segments before this one may be removed, at any time and in any order.
     pub fn first_needed(&self) -> SegmentId {
-        self.first_needed
+        self.first_needed.min(self.open)
     }
 }
 
@@ -432,6 +459,18 @@ impl Writer {
         }
     }
 
+    /// Whether output that waited for this commit would wait for a bad disk, or for a repair that the user has chosen not to wait for.
+    fn lapses_at(&mut self, point: Point) -> bool {
+        let (view, late) = (self.view(), self.lateness.members(self.view()));
+        let lacks_rows = view.inheritances.iter().any(|it| it.from.code == Code::Weighted);
+        if late.is_empty() && !(lacks_rows && view.shape.tolerance.unprotected_output) {
+            self.lateness.handle_settled(point);
+            return false;
+        }
+        let is_hopeless = late != [self.me] && self.terms_of_restore_point().is_none();
+        (self.lateness.handle_owed(point) || is_hopeless) && !planted("never-lapses")
+    }
+
     fn extent(&self) -> Extent {
         Extent { view: self.view().id, last_commit: self.last_commit, restore_points: self.appended }
     }
@@ -443,7 +482,11 @@ impl Writer {
     fn wants_sync(&self, is_time: bool) -> bool {
         let Some(view) = self.view.as_ref().filter(|_| !self.is_dropped()) else { return false };
         let is_awaited = view.is_held() || !self.has_synced_view() || self.mark < self.awaited;
-        (is_time || is_awaited || self.lateness.has(self.me)) && self.syncing.is_none() && !self.is_synced()
+        let is_troubled = match self.tuning.may_lapse {
+            true => self.has_lapsed || !self.lateness.members(view).is_empty(),
+            false => self.lateness.has(self.me),
+        };
+        (is_time || is_awaited || is_troubled) && self.syncing.is_none() && !self.is_synced()
     }
 
     fn has_synced_view(&self) -> bool {
@@ -453,7 +496,8 @@ impl Writer {
     fn begin_segment(&mut self) {
         let (segment, node, view, follows) = (self.segment, self.me, self.view().clone(), self.last_commit);
         self.segment_bytes = 0;
-        self.append(Record::Header(Header { segment, node, view, follows }));
+        let may_lapse = self.tuning.may_lapse;
+        self.append(Record::Header(Header { format: FORMAT, segment, node, view, may_lapse, follows }));
     }
 
     fn append(&mut self, record: Record) -> usize {

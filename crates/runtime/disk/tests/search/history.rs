@@ -58,6 +58,7 @@ impl Folder {
             lost_record: None,
             copies: self.copy.iter().map(|copy| copy.sealed(node)).collect(),
             furthest: self.copy.unwrap_or_default().stamp,
+            ..Holdings::default()
         }
     }
 }

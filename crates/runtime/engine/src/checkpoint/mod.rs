@@ -410,7 +410,7 @@ impl State {
             self.kept.time = self.staged_time;
             if let Some(log) = &node.cx.redo {
                 let state = self.kept.records();
-                log.with(|log| log.handle_commit(epoch, state));
+                log.tell(&*node.cx.host, |log| log.handle_commit(epoch, state));
             }
             out.push(Effect::Commit(epoch));
         }

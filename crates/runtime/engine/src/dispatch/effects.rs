@@ -106,6 +106,8 @@ impl Dispatcher {
                     self.devices
                         .iter()
                         .for_each(|devices| devices.commit(&self.node, epoch, &mut DeviceWiring(self)));
+                    // Logs that have lapsed take the commit for the mark.
+                    self.node.cx.redo.iter().for_each(|log| self.handle_durable(log.mark()));
                     self.checkpoints.handle_undo_freed(&self.node, self.memory.commit(&self.node, epoch));
                 }
             }

@@ -1,22 +1,21 @@
 //! Finding a guest in its nodes' [redo logs](spanvm_disk::redo), as a [`Snapshot`] of the newest commit that they agree on.
 //!
 //! Logs always look as if they could be resumed. So whoever passes anything of the guest on first [notes](crate::folder::shown) the durable mark behind
-//! it, and older logs are refused. A log that is still being written may tell that there is a snapshot, but never which.
+//! it, as do the copies of the disks, and older logs are refused. A log that is still being written may tell that there is a snapshot, but never which.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use spanvm_capacity::Bytes;
 use spanvm_control::{CallError, Connection, Replay, Reply, Request};
-use spanvm_disk::redo::{Point, Recovery, Unrecoverable};
+use spanvm_disk::redo::{Durable, Point, Recovery, Unrecoverable, most_log_bytes_in};
 use spanvm_disk::{FlushNumber, Holdings, RedoReport, RunId};
 use spanvm_transport::Keys;
-use spanvm_units::{Member, PAGE_BYTES, Room, View};
+use spanvm_units::{Member, PAGE_BYTES, View};
 
 use super::saved::{Place, Snapshot};
 use crate::host::fanout::fan_out;
-use crate::sizing::storage::log_bytes;
 use crate::{Error, say};
 
 /// A node shows progress every second while it reads.
@@ -48,8 +47,11 @@ impl Search<'_> {
             surveys.push(survey);
             folders.push(place);
         }
-        let refuse = |why: String| Error::Logs([why].into_iter().chain(faults.clone()).collect());
-        let mut recovery = match Recovery::choose(&surveys, self.shown) {
+        let refuse = |why: String| Error::Logs {
+            reasons: [why].into_iter().chain(faults.clone()).collect(),
+            has_silence: self.has_silence,
+        };
+        let mut recovery = match Recovery::choose(&surveys, self.shown.max(all.mark)) {
             Err(Unrecoverable::NoCommit) if faults.is_empty() && !self.has_silence => Err(Error::NoSnapshot),
             recovery => recovery.map_err(|why| refuse(why.to_string())),
         }?;
@@ -72,7 +74,14 @@ impl Search<'_> {
             shares.push((origin.node, folders[folder].clone()));
             replays.push(Replay { run: self.run, held: held.clone(), origin, copy: copy_in(folder) });
         }
-        let snapshot = Snapshot { last_view: held.id, held, shares, replays, has_silence: self.has_silence };
+        let snapshot = Snapshot {
+            last_view: held.id,
+            held,
+            shares,
+            replays,
+            has_silence: self.has_silence,
+            was_suspended: recovery.was_suspended,
+        };
         match recovery.lost.filter(|&lost| !snapshot.can_spare(lost)) {
             Some(lost) => Err(refuse(Unrecoverable::Missing(vec![lost]).to_string())),
             None => Ok(snapshot),
@@ -95,27 +104,43 @@ impl Search<'_> {
     }
 }
 
-/// Refuses a guest whose output would come to wait for room. `folders` has each member with the bytes that are free there.
-pub(crate) fn check_room(view: &View, folders: &[(Member, u64)], replica_bytes: u64) -> Result<(), Error> {
+/// What a new guest starts with, if the user has `asked` for this. `folders` has each member with the bytes that are free there.
+pub(crate) fn decide(
+    asked: Durable,
+    view: &View,
+    folders: &[(Member, u64)],
+    replica_bytes: u64,
+    is_local: bool,
+) -> Result<Durable, Error> {
+    if asked == Durable::Never || asked == Durable::Auto && (is_local || !view.shape.protect) {
+        return Ok(Durable::Never);
+    }
+    // A local guest may be larger than its machine, and then never uses all of its memory.
+    match check_room(view, if is_local { &[] } else { folders }, replica_bytes) {
+        Err(error) if asked == Durable::Auto => {
+            say(format_args!("a power cut of all nodes would lose the guest, since {error}"));
+            Ok(Durable::Never)
+        }
+        checked => checked.map(|()| {
+            let most = Bytes(view.rooms().map(|(_, room)| most_log_bytes_in(&room)).max().unwrap_or(0));
+            say(format_args!(
+                "each node keeps a redo log of up to {most}, from which the guest resumes after a power cut"
+            ));
+            asked
+        }),
+    }
+}
+
+/// Folders on one file system share its room.
+fn check_room(view: &View, folders: &[(Member, u64)], replica_bytes: u64) -> Result<(), Error> {
+    let (rooms, mut needs) = (BTreeMap::from_iter(view.rooms()), BTreeMap::<u32, u64>::new());
     for &(member, free) in folders {
-        let room = view.room(member.id).expect("it is a member");
-        let needed = (room.most_disk_pages() * PAGE_BYTES as u64 + log_bytes_in(&room))
+        let (room, needed) = (&rooms[&member.id], needs.entry(member.file_system).or_default());
+        *needed = (*needed + room.most_disk_pages() * PAGE_BYTES as u64 + most_log_bytes_in(room))
             .saturating_add(view.replica(member.id).map_or(0, |_| replica_bytes));
-        if free < needed {
-            return Err(Error::NoRoomForLog(member.address, Bytes(needed - free)));
+        if free < *needed {
+            return Err(Error::NoRoomForLog(member.address, Bytes(*needed - free)));
         }
     }
     Ok(())
-}
-
-fn log_bytes_in(room: &Room) -> u64 {
-    log_bytes((room.home_pages + room.parity_pages) * PAGE_BYTES as u64)
-}
-
-/// Tells the user, as a durable guest starts.
-pub(crate) fn announce(view: &View) {
-    let most = Bytes(view.rooms().map(|(_, room)| log_bytes_in(&room)).max().unwrap_or(0));
-    say(format_args!(
-        "each node keeps a redo log of up to {most}, from which the guest resumes after a power cut"
-    ));
 }

@@ -415,7 +415,8 @@ impl Survey {
         let mut report = Report {
             protected: status.protected && stall.is_none(),
             survives: if stall.is_none() { status.survives } else { status.survives.min(1) },
-            durable: status.durability.is_some(),
+            durable: status.durability.as_ref().is_some_and(|logs| !logs.has_lapsed),
+            redo_log_bytes: status.durability.as_ref().map(|logs| logs.most_bytes),
             repair: Repair::of(readings),
             epoch: status.epoch,
             checkpoint_age_seconds: readings.checkpoint_age.map(|age| age.as_secs_f64()),

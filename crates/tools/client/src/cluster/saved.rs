@@ -27,6 +27,8 @@ pub(crate) struct Snapshot {
     pub last_view: ViewId,
     /// Whether a node that may have a share did not answer.
     pub has_silence: bool,
+    /// Whether the guest was told to stop, and has not just lost its nodes.
+    pub was_suspended: bool,
 }
 
 impl Snapshot {

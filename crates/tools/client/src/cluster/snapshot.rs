@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use spanvm_control::{CallError, Connection, GuestStatus, Reply, Request};
 use spanvm_disk::{RunId, ShareReport};
-use spanvm_transport::{Keys, RESUMABLE_VERSIONS, VERSION};
+use spanvm_transport::{Keys, RESUMABLE_VERSIONS};
 use spanvm_units::{NodeId, ViewId};
 
 use super::redo::Search;
@@ -58,7 +58,6 @@ impl Snapshot {
         reports.extend(answers.into_iter().flatten());
         let snapshot = match places_of_logs(&reports, Shown::exists(state)) {
             None => Self::judge(reports, spent_through(state)?, has_silence)?,
-            Some(_) if run.version != VERSION => return Err(Error::SnapshotOfAnotherBuild),
             Some(places) => {
                 let (shown, confirmed) = (Shown::of(state, run.id)?, Generation::of(state, run)?.confirmed);
                 Search { run: run.id, keys, shown, confirmed, is_final, has_silence }.among(places)?
@@ -74,7 +73,7 @@ impl Snapshot {
         match Self::find(state, run) {
             Err(error @ (Error::File { .. } | Error::Keys(_))) => Err(error),
             Err(Error::SnapshotLacksFolders(_) | Error::SnapshotOutOfReach(_)) => Ok(have_died),
-            Err(Error::SnapshotOfAnotherBuild | Error::Logs(_)) => Ok(have_died),
+            Err(Error::SnapshotOfAnotherBuild | Error::Logs { .. }) => Ok(have_died),
             found => Ok(found.is_ok()),
         }
     }
@@ -92,7 +91,7 @@ impl Snapshot {
         }
         match Self::find(state, run) {
             Ok(_) | Err(Error::SnapshotOutOfReach(_) | Error::SnapshotOfAnotherBuild) => Ok(true),
-            Err(Error::SnapshotLacksFolders(_) | Error::Logs(_)) => Ok(true),
+            Err(Error::SnapshotLacksFolders(_) | Error::Logs { .. }) => Ok(true),
             Err(Error::NoSnapshot | Error::StaleSnapshot | Error::BrokenSnapshot(_)) => Ok(false),
             Err(error) => Err(error),
         }
@@ -133,6 +132,7 @@ impl Snapshot {
             replays: Vec::new(),
             last_view,
             has_silence,
+            was_suspended: true,
         };
         let mut is_stale = spent_through >= newest.view.id;
         is_stale |= reports.iter().any(|(report, _)| report.spent_through >= newest.view.id);

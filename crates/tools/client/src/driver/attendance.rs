@@ -69,6 +69,8 @@ pub(super) struct Attendance {
     held: Option<HeldSignal>,
     /// The threads whose [pipes have closed](crate::streams::pipe_end), and which wait behind that signal.
     closed_pipes: Vec<Sender<()>>,
+    /// Where the follower waits while the guest is resumed from its logs.
+    resuming: Option<Sender<bool>>,
     /// Asks a guest with no job to power off, and ends only if it cannot.
     power_button: Option<JoinHandle<()>>,
     /// For how long this client has been awake, and has not heard that the guest runs.
@@ -129,6 +131,7 @@ impl Attendance {
             boot: BootWatch::new(state.console_log()),
             held: None,
             closed_pipes: Vec::new(),
+            resuming: None,
             power_button: None,
             unheard: Stopwatch::start(),
             unasked: Stopwatch::start(),
@@ -166,6 +169,7 @@ impl Attendance {
             Duty::DoubtWriter => stdin::doubt_writer(state)?,
             Duty::Follow => self.follow(state, run)?,
             Duty::Wait => return self.wait(state, nodes, run),
+            Duty::FollowOn(does) => self.resuming.take().into_iter().for_each(|it| _ = it.send(does)),
             Duty::Poll => {
                 streams.tell_remarks();
                 reach::answer_if_asked(state, run);
@@ -280,6 +284,10 @@ impl Attendance {
                 Event::Done
             }
             Notice::ReaderGone(stream) => Event::ReaderGone(stream),
+            Notice::NodesBack(follower) => {
+                self.resuming = Some(follower);
+                Event::NodesBack
+            }
             Notice::Failed(error) => return Err(error),
         })
     }

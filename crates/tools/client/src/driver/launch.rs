@@ -56,10 +56,13 @@ impl Launch {
         let mut view = self.place(&folders, run.is_local())?;
         let roomy = self.find_room(&view, &folders, run.is_local());
         place_replicas(&mut view, |node| roomy.contains(&node));
-        // A local guest may be larger than its machine, and then never uses all of its memory.
-        if self.protection.is_durable && !run.is_local() {
-            redo::check_room(&view, &folders, self.machine.replica_bytes)?;
-        }
+        recruits[0].settings.durable = redo::decide(
+            self.protection.durable,
+            &view,
+            &folders,
+            self.machine.replica_bytes,
+            run.is_local(),
+        )?;
         let boot = self.machine.boot(&view)?;
         state.save_roster(&Roster::from(&view))?;
         progress::begin(Step::Loading, self.machine.stored_disk_bytes() * view.replicas.len() as u64);
@@ -78,10 +81,6 @@ impl Launch {
             say(format_args!(
                 "with one parity, a node's death holds output back while a link carries up to {most}: {seconds} s or more at {LINK_GBIT_S} Gbit/s"
             ));
-        }
-        if self.protection.is_durable {
-            redo::announce(&plan.view);
-            recruits[0].settings.is_durable = true;
         }
         Ok(Loaded(recruits))
     }

@@ -15,6 +15,9 @@ use crate::record::entry::Entry;
 use crate::record::run::{Stage, StopRequest};
 use crate::record::status::{SUSPENDED, fail_if, signal_status};
 
+/// How many resumes in a row may fail, as when the power goes again, before the guest is left to the user.
+const RESUMES: u32 = 3;
+
 /// How a client's part ends.
 enum Outcome {
     /// The guest has `reported` a status, to which this client may have added a failure of its own.
@@ -97,7 +100,7 @@ impl Flow {
     /// Waits for the first reason to end.
     async fn follow(&self, mut order: Option<StopRequest>, hands_over: bool) -> Result<Outcome, Error> {
         self.take(Duty::Follow).await?;
-        let mut stopping = Stopping::new(self);
+        let (mut stopping, mut failed_resumes) = (Stopping::new(self), 0);
         loop {
             let event = match order.take() {
                 Some(order) => Ok(Event::Request(order)),
@@ -126,6 +129,15 @@ impl Flow {
                 (Ok(Event::StopKey), _) => stopping.handle_order(SIGTERM, 0).await?,
                 (Ok(Event::DetachKey), _) => return Ok(Outcome::Detached(0)),
                 (Ok(Event::ReaderGone(stream)), _) => stopping.handle_reader_gone(stream).await?,
+                (Ok(Event::NodesBack), Some(_)) => self.take(Duty::FollowOn(false)).await?,
+                (Ok(Event::NodesBack), None) => {
+                    let resumed = self.bring_back().await;
+                    failed_resumes = if resumed.is_ok() { 0 } else { failed_resumes + 1 };
+                    if let Err(error) = resumed {
+                        self.say(error).await;
+                    }
+                    self.take(Duty::FollowOn(failed_resumes < RESUMES)).await?;
+                }
                 (Ok(_), _) => out_of_turn(),
                 (Err(error @ Error::StoppedElsewhere), _) => {
                     self.say(error).await;

@@ -140,6 +140,8 @@ pub(crate) enum Duty {
     Follow,
     /// Waits a moment for news. Whatever befalls the guest or its streams is this step's error.
     Wait,
+    /// Answers [`Event::NodesBack`]: whether the guest is looked for again, or left to its logs.
+    FollowOn(bool),
     /// Tells the job's remarks, and gives any [`Event::Request`] that is in the folder.
     Poll,
     /// [Holds a signal back](crate::cluster::shutdown), and answers whether it has.
@@ -232,6 +234,8 @@ pub(crate) enum Event {
     DetachKey,
     /// Whatever read this output has gone, and the rest of it is dropped.
     ReaderGone(StreamId),
+    /// The guest has lost its nodes, and enough are back with its redo logs. It was not being suspended.
+    NodesBack,
     /// The job has ended, or the guest has halted, with this exit status.
     Finished(u8),
 }

@@ -77,10 +77,24 @@ impl Flow {
         restored
     }
 
-    async fn restore(&mut self) -> Result<(), Error> {
+    /// Resumes a cluster's guest from its redo logs, for a client that has been following it all along.
+    pub async fn bring_back(&self) -> Result<(), Error> {
+        self.say("enough nodes are back, and the guest resumes from their redo logs").await;
+        self.take(Step::FindSnapshot).await?;
+        self.take(Step::CheckGeneration).await?;
+        self.load().await?;
+        self.attempt(Step::Log(Entry::Resumed)).await;
+        self.take(Step::GoOn).await
+    }
+
+    async fn load(&self) -> Result<(), Error> {
         self.release_nodes().await?;
         self.take(Step::LoadShares).await?;
-        self.take(Step::NoteNextView).await?;
+        self.take(Step::NoteNextView).await
+    }
+
+    async fn restore(&mut self) -> Result<(), Error> {
+        self.load().await?;
         self.save(|run| (run.stage, run.version) = (Stage::Started, VERSION)).await?;
         // The folder may have been moved.
         for step in [Step::Log(Entry::Resumed), Step::Unregister, Step::Register] {

@@ -8,13 +8,14 @@ use std::net::Ipv4Addr;
 
 use serde::Serialize;
 use spanvm_capacity::{Bytes, Overhead};
+use spanvm_disk::redo::{Durable, most_log_bytes};
 use spanvm_membership::{Aftermath, Layout, Member, Shape, View, aftermath_of, layout_of};
 use spanvm_policy::{Heuristic, Switches};
 use spanvm_units::{LOG_PAGES_PER_PARITY_PAGE, NodeId, PAGE_BYTES};
 
 use super::machine::{check_linux_can_use, check_size};
 use super::protection::{Headroom, Protection};
-use super::storage::{Storage, StorageOptions, log_bytes};
+use super::storage::{Storage, StorageOptions};
 use crate::{Error, Size};
 
 const MOST_MORE_NODES: usize = 8;
@@ -47,6 +48,9 @@ pub struct Forecast {
     pub fits_on_disk: bool,
     /// Whether a node at its largest fits in a server's RAM, if that is known.
     pub fits_servers: bool,
+    /// Whether a cluster keeps redo logs, and the most that one takes or would take of a folder.
+    durable: bool,
+    redo_log_bytes: Option<u64>,
     /// What else would keep the guest in RAM, if it is not there.
     remedy: Option<Remedy>,
     /// Why `spanvm run` would refuse it, if it would.
@@ -141,14 +145,20 @@ pub fn plan(
         .map(|node| node.guest_bytes + node.parity_bytes + node.parity_log_bytes / LOG_PAGES_PER_PARITY_PAGE)
         .chain(aftermath.map(|it| bytes(it.suspended_pages).saturating_sub(spill_bytes)))
         .max();
-    let storage = match held_bytes.filter(|_| options.protection.is_durable).map(log_bytes) {
-        Some(redo_log_bytes) => Storage::with_redo_log(files, spill_bytes, redo_log_bytes)?,
-        None => Storage::of(files, spill_bytes, snapshot_bytes.unwrap_or(0))?,
-    };
+    let durable = options.protection.durable;
+    let redo_log_bytes = held_bytes.filter(|_| start.is_some_and(|it| it.protected)).map(most_log_bytes);
+    let with_log = (redo_log_bytes.filter(|_| durable.keeps_logs()))
+        .map(|log_bytes| Storage::with_redo_log(files, spill_bytes, log_bytes))
+        .transpose()?
+        .filter(|storage| durable == Durable::Always || storage.fits_folder());
+    let storage =
+        with_log.map_or_else(|| Storage::of(files, spill_bytes, snapshot_bytes.unwrap_or(0)), Ok)?;
     Ok(Forecast {
         fits_protected_in_ram: start.is_some_and(|start| start.protected && start.on_disk_bytes == 0),
         fits_on_disk: storage.fits(),
         fits_servers: server.fits(),
+        durable: with_log.is_some(),
+        redo_log_bytes,
         remedy: start.is_none_or(|start| start.on_disk_bytes > 0).then(|| Remedy::find(options, cores)),
         refusal: view.err().map(|refusal| refusal.to_string()),
         start,
@@ -305,7 +315,17 @@ impl fmt::Display for Forecast {
         for ((name, before), (_, after)) in start.rows().into_iter().zip(loss.fullest.rows()) {
             writeln!(f, "{name:<26}{before:>14}{after:>16}")?;
         }
-        write!(f, "\n{loss}\n{}\n{}", self.server, self.storage)
+        write!(f, "\n{loss}\n{}\n{}", self.server, self.storage)?;
+        match self.redo_log_bytes.map(Bytes) {
+            Some(_) if self.durable => {
+                writeln!(f, "After a power cut, the guest resumes from the redo logs.")
+            }
+            Some(most) => writeln!(
+                f,
+                "A power cut loses the guest, unless `--durable` keeps a redo log of up to {most} on each node."
+            ),
+            None => Ok(()),
+        }
     }
 }
 

@@ -3,6 +3,7 @@
 //! A second parity goes to RAM where that is ample, and otherwise to disk. On five nodes or more a guest has one, even if
 //! it must spill for that, or is refused. On fewer it has one only where there is room to spare. `spanvm run` and `spanvm plan` both go by this.
 
+use spanvm_disk::redo::Durable;
 use spanvm_membership::{Member, Shape, View, layout_of, place};
 use spanvm_units::{
     MIN_MEMBERS_FOR_TWO_LOSSES, MIN_PROTECTED_MEMBERS, Medium, PAGE_BYTES, REPLICAS, Room, Tolerance,
@@ -20,7 +21,7 @@ pub struct Protection {
     /// Whether output may leave although one more loss would take the state behind it.
     pub unprotected_output: bool,
     /// Whether the nodes keep redo logs, from which the guest resumes after all have lost power.
-    pub is_durable: bool,
+    pub durable: Durable,
 }
 
 /// How many parities a guest has.
@@ -43,9 +44,9 @@ impl Protection {
         node_disk: Option<Size>,
         headroom: impl Fn(&View) -> Headroom,
     ) -> Result<View, Error> {
-        let (Self { parities, evict_after_s, unprotected_output, is_durable }, disk_pages) =
+        let (Self { parities, evict_after_s, unprotected_output, durable }, disk_pages) =
             (self, node_disk.map(Size::pages));
-        if is_durable && !shape.protect {
+        if durable == Durable::Always && !shape.protect {
             return Err(Error::NotDurable);
         }
         let lay_out = |(second_parity, shape): (Option<Medium>, Shape)| {

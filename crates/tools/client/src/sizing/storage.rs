@@ -8,7 +8,6 @@ use std::path::PathBuf;
 
 use serde::Serialize;
 use spanvm_capacity::{Bytes, FolderNeeds};
-use spanvm_disk::redo::{LOG_BYTES_PER_BYTE, Tuning};
 use spanvm_job::Request;
 
 use super::machine::measure_image;
@@ -117,7 +116,11 @@ impl Storage {
     }
 
     pub fn fits(&self) -> bool {
-        !self.image_is_too_small && !self.folder_is_too_small
+        !self.image_is_too_small && self.fits_folder()
+    }
+
+    pub fn fits_folder(&self) -> bool {
+        !self.folder_is_too_small
     }
 }
 
@@ -156,9 +159,4 @@ impl fmt::Display for Storage {
         }
         Ok(())
     }
-}
-
-/// The most that a node's log takes of its folder, for so many bytes of slabs and parity.
-pub(crate) fn log_bytes(held_bytes: u64) -> u64 {
-    LOG_BYTES_PER_BYTE * held_bytes + 2 * Tuning::default().least_lap_bytes as u64
 }

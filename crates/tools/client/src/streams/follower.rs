@@ -3,10 +3,12 @@
 //! The follower believes the newest view that any node has shown it, and never an older one again. It leaves a
 //! node that is silent for a second. A node that is cut off from its peers is not silent, so whenever the guest
 //! is not running, the follower also asks the others whether there is a newer view.
+//!
+//! A cluster's guest that comes back from its redo logs is followed as after a failover, so the streams and the ports stay open.
 
 use std::collections::HashSet;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -20,6 +22,7 @@ use spanvm_units::Epoch;
 
 use super::carrier::Sinks;
 use super::narrator::Narrator;
+use super::notice::Notice;
 use super::session::{Outbound, Session};
 use crate::cluster::canvass::{Canvass, Sighting};
 use crate::cluster::loss::{Inquest, Witnesses};
@@ -32,7 +35,7 @@ use crate::folder::generation::Recorder;
 use crate::host::keys::load_keys;
 use crate::host::waiting::{Stopwatch, Wait};
 use crate::record::run::Run;
-use crate::{Error, StateFolder};
+use crate::{Error, StateFolder, say};
 
 const SILENCE: Duration = Duration::from_secs(1);
 /// On a host so busy that no session can even be opened in a second, patience grows as far as this.
@@ -104,9 +107,13 @@ impl Follower {
 
     /// Carries the guest's traffic until it has halted and all its output has been passed on.
     pub fn follow(mut self) -> Result<Halt, Error> {
-        let outcome = self.carry();
+        let mut outcome = self.carry();
+        while outcome.as_ref().is_err_and(may_be_in_folders) && self.may_come_back() {
+            (self.canvass, self.replaced, self.inquest, self.witnesses) = Default::default();
+            outcome = self.carry();
+        }
         let is_saved = match &outcome {
-            Err(error) if error.means_nodes_are_lost() || matches!(error, Error::InDoubt(_)) => {
+            Err(error) if may_be_in_folders(error) => {
                 Snapshot::exists(&self.state, &self.run, error.means_nodes_are_lost())?
             }
             outcome => matches!(outcome, Err(Error::Suspended(_))),
@@ -117,6 +124,30 @@ impl Follower {
         self.outbound.streams.handle_suspension();
         self.sinks.drain();
         Err(Error::Suspended(self.state.path().to_owned()))
+    }
+
+    /// Has the guest resumed, if it has lost its nodes and their logs allow that. Local nodes come back only when the user says so.
+    fn may_come_back(&mut self) -> bool {
+        if self.run.is_local() {
+            return false;
+        }
+        match Snapshot::find(&self.state, &self.run) {
+            Ok(snapshot) if !snapshot.was_suspended => {
+                let (sender, answer) = mpsc::channel();
+                self.outbound.notifier.send(Notice::NodesBack(sender));
+                answer.recv().unwrap_or(false)
+            }
+            Err(error @ Error::Logs { has_silence: true, .. }) => {
+                self.narrator.tell_once(&error.to_string());
+                std::thread::sleep(SILENCE);
+                true
+            }
+            Err(error @ Error::Logs { .. }) => {
+                say(error);
+                false
+            }
+            _ => false,
+        }
     }
 
     fn carry(&mut self) -> Result<Halt, Error> {
@@ -315,4 +346,8 @@ impl Follower {
     fn canvass(&mut self) -> &mut Canvass {
         self.canvass.get_or_insert_with(|| Canvass::new(&self.keys, self.state.addresses(&self.run)))
     }
+}
+
+fn may_be_in_folders(error: &Error) -> bool {
+    error.means_nodes_are_lost() || matches!(error, Error::InDoubt(_))
 }

@@ -55,12 +55,7 @@ impl Narrator {
 
     pub fn handle_status(&mut self, status: &GuestStatus) {
         self.last_heard = Instant::now();
-        for line in &status.history {
-            if !self.told.contains(line) {
-                say(line);
-                self.told.insert(line.clone());
-            }
-        }
+        status.history.iter().for_each(|line| self.tell_once(line));
         if status.state == GuestState::Booting {
             let wait = self.first_commit.get_or_insert_with(Wait::begin);
             wait.explain(format_args!("for the guest's first commit; {}", self.how_to_give_up));
@@ -94,9 +89,15 @@ impl Narrator {
 
     /// A node of another build would otherwise seem only silent.
     pub fn handle_refusal(&mut self, address: SocketAddr, error: &CallError) {
-        let line = format!("the node at {address}: {error}");
-        if error.is_another_build() && self.told.insert(line.clone()) {
+        if error.is_another_build() {
+            self.tell_once(&format!("the node at {address}: {error}"));
+        }
+    }
+
+    pub fn tell_once(&mut self, line: &str) {
+        if !self.told.contains(line) {
             say(line);
+            self.told.insert(line.to_owned());
         }
     }
 

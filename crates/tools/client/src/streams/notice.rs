@@ -18,6 +18,8 @@ pub(crate) enum Notice {
     PipeClosed(Sender<()>),
     /// Whatever read the job's output has gone, and the rest of it is dropped.
     ReaderGone(StreamId),
+    /// The guest has lost its nodes, and enough are back with its redo logs. The main thread answers whether to look for it again.
+    NodesBack(Sender<bool>),
     Failed(Error),
 }
 

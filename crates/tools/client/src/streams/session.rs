@@ -32,7 +32,7 @@ pub(crate) struct Outbound {
     pub streams: Arc<Streams>,
     frames: Arc<Mutex<Vec<Vec<u8>>>>,
     files: Option<FileServer>,
-    notifier: Notifier,
+    pub notifier: Notifier,
 }
 
 /// Dropping it closes the connection.

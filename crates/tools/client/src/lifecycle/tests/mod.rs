@@ -13,12 +13,14 @@ use signal_hook::consts::SIGTERM;
 use spanvm_disk::Unchecked;
 
 use self::steps::{can_fail, trouble};
-use self::world::{Guest, World};
-use super::{Command, Event, Leniency, Lifecycle, Next, Step};
+use self::world::{Follower, Guest, World};
+use super::{Command, Duty, Event, Leniency, Lifecycle, Next, Step};
 use crate::Error;
 use crate::record::run::{Stage, StopRequest};
 
-const SEEDS: u64 = 1000;
+const SEEDS: u64 = 1250;
+/// From this seed on, guests keep redo logs.
+const FIRST_DURABLE_SEED: u64 = 1000;
 const COMMANDS: usize = 5;
 const STRICT: Leniency = Leniency { unchecked: Unchecked::Refuse, takes_stale: false };
 
@@ -145,6 +147,7 @@ impl History {
     /// `None` if the client dies.
     fn drive(&mut self, mut lifecycle: Lifecycle) -> Option<Result<u8, Error>> {
         let (world, mut event) = (&mut self.world, Ok(Event::Done));
+        world.follower = Follower::Following;
         while world.wrong.is_none() {
             let (step, run) = match lifecycle.handle(event, world.now) {
                 Next::Take(step, run) => (step, run),
@@ -222,6 +225,7 @@ fn nothing_is_lost_or_orphaned_whichever_step_meets_a_fault() {
         "GoOn",
         "PrintFolder",
         "IsShutdown",
+        "FollowOn",
     ] {
         assert!(kinds.contains(kind), "no history has {kind}");
     }
@@ -229,13 +233,14 @@ fn nothing_is_lost_or_orphaned_whichever_step_meets_a_fault() {
 
 #[test]
 fn machine_that_omits_a_step_is_caught() {
-    let omissions: [(Omission, &str); 7] = [
+    let omissions: [(Omission, &str); 8] = [
         (|step| *step == Step::Save, "orphaned"),
         (|step| *step == Step::SetAside, "results are"),
         (|step| *step == Step::KillLocalNodes, ""),
         (|step| *step == Step::Discard, "cannot be freed"),
         (|step| *step == Step::CheckGeneration, "a stale copy is resumed"),
         (|step| *step == Step::NoteNextView, "a stale copy is resumed"),
+        (|step| matches!(step, Step::Attend(Duty::FollowOn(_))), "the follower is left waiting"),
         (|step| *step == Step::DoubtCopiedStreams, "output is lost or repeated"),
     ];
     for (omits, sign) in omissions {

@@ -9,7 +9,7 @@ use spanvm_board::StreamId;
 use spanvm_job::Verdict;
 use spanvm_units::ViewId;
 
-use super::world::{Guest, Stored, World};
+use super::world::{Follower, Guest, Stored, World};
 use crate::Error;
 use crate::lifecycle::step::{Duty, Event, Question, Roll, Step};
 use crate::record::run::{Digest, Run, Stage, StopRequest};
@@ -190,6 +190,10 @@ impl World {
                 return Ok(Event::Done);
             }
             Duty::Wait => return self.wait(run),
+            Duty::FollowOn(does) => {
+                self.follower = if does { Follower::Following } else { Follower::HasGivenUp };
+                return Ok(Event::Done);
+            }
             Duty::Poll if self.one_in(20) => {
                 let request = StopRequest { signal: SIGTERM, force: self.one_in(2) };
                 (self.user.wants_an_end, self.user.has_forced) =
@@ -228,6 +232,7 @@ impl World {
 
     fn wait(&mut self, run: &Run) -> Result<Event, Error> {
         self.now += Duration::from_millis(self.random.random_range(0..400));
+        self.require(self.follower != Follower::AwaitsAnswer, "the follower is left waiting");
         self.befall_nodes();
         if self.one_in(8) {
             return Ok(self.signal());
@@ -237,6 +242,14 @@ impl World {
         match self.guest {
             Guest::Running => {}
             _ if self.was_stopped => return Err(Error::StoppedElsewhere),
+            _ if self.offers_snapshot()
+                && self.stored.was_cut
+                && !run.is_local()
+                && self.follower == Follower::Following =>
+            {
+                self.follower = Follower::AwaitsAnswer;
+                return Ok(Event::NodesBack);
+            }
             _ if self.offers_snapshot() => return Err(Error::Suspended("".into())),
             _ => return Err(Error::AllNodesLost),
         }

@@ -22,6 +22,15 @@ pub enum Guest {
     Saved,
 }
 
+/// The thread that follows the guest for a client.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Follower {
+    Following,
+    /// It has found the guest's logs.
+    AwaitsAnswer,
+    HasGivenUp,
+}
+
 #[derive(Clone, Default)]
 pub struct Folder {
     pub record: Option<Run>,
@@ -47,6 +56,8 @@ pub struct Stored {
     pub replicas: Option<u32>,
     pub snapshot: Option<u32>,
     pub is_spent: bool,
+    /// Whether the snapshot is what redo logs have kept of a guest that was not suspended.
+    pub was_cut: bool,
 }
 
 /// What the user has asked for, or done.
@@ -77,6 +88,8 @@ pub struct World {
     /// Whether the run has been moved out of the next one's way.
     pub is_aside: bool,
     pub guest: Guest,
+    pub is_durable: bool,
+    pub follower: Follower,
     pub moment: u32,
     /// How much output the guest has forgotten. It prints a byte at each moment.
     pub acknowledged: u32,
@@ -144,6 +157,8 @@ impl World {
             witness,
             is_aside,
             guest,
+            is_durable: seed >= super::FIRST_DURABLE_SEED,
+            follower: Follower::Following,
             moment,
             acknowledged,
             file,
@@ -215,12 +230,23 @@ impl World {
     pub fn befall_nodes(&mut self) {
         if self.is_at_work() && self.one_in(5) {
             self.guest = Guest::Saved;
-            (self.stored.snapshot, self.stored.is_spent) = (Some(self.moment), false);
-        } else if self.one_in(20) {
-            self.guest = Guest::Gone;
+            self.save(false);
+        } else if self.one_in(if self.is_durable { 4 } else { 20 }) {
+            self.lose_nodes();
         } else if !self.first.is_local() && self.one_in(12) {
             self.is_cut_off = true;
         }
+    }
+
+    fn save(&mut self, was_cut: bool) {
+        self.stored = Stored { snapshot: Some(self.moment), is_spent: false, was_cut, ..self.stored };
+    }
+
+    fn lose_nodes(&mut self) {
+        if self.is_durable && self.is_at_work() {
+            self.save(true);
+        }
+        self.guest = Guest::Gone;
     }
 
     /// Time passes with no client, and the user does what users do.
@@ -269,7 +295,7 @@ impl World {
     /// The client's machine loses its power, and a cluster may too.
     pub fn cut_power(&mut self) {
         if self.first.is_local() || self.one_in(2) {
-            self.guest = Guest::Gone;
+            self.lose_nodes();
         }
         // A count that was not synced names the boot in which it was written.
         if std::mem::take(&mut self.folder.is_unsynced) {
