@@ -64,12 +64,7 @@ impl Flow {
             self.open_job(true).await?;
         }
         self.take(Step::ClaimDisk).await?;
-        self.take(Step::CheckGeneration).await?;
-        let needs_original = self.run.is_witnessed && !was_moved && !planted("backup-for-an-original");
-        if needs_original && !self.ask(Question::HasOriginal).await? {
-            return Err(Error::MayBeBackup);
-        }
-        self.take(Step::CreateWitnesses).await?;
+        self.rule_out_backup(was_moved).await?;
         let restored = self.restore().await;
         if restored.is_err() {
             self.attempt(Step::KillLocalNodes).await;
@@ -77,14 +72,23 @@ impl Flow {
         restored
     }
 
-    /// Resumes a cluster's guest from its redo logs, for a client that has been following it all along.
+    /// Resumes a cluster's guest from its redo logs, for a client whose streams stay open.
     pub async fn bring_back(&self) -> Result<(), Error> {
         self.say("enough nodes are back, and the guest resumes from their redo logs").await;
         self.take(Step::FindSnapshot).await?;
-        self.take(Step::CheckGeneration).await?;
+        self.rule_out_backup(false).await?;
         self.load().await?;
         self.attempt(Step::Log(Entry::Resumed)).await;
         self.take(Step::GoOn).await
+    }
+
+    async fn rule_out_backup(&self, was_moved: bool) -> Result<(), Error> {
+        self.take(Step::CheckGeneration).await?;
+        let needs_original = self.run.is_witnessed && !was_moved && !planted("backup-for-an-original");
+        if needs_original && !self.ask(Question::HasOriginal).await? {
+            return Err(Error::MayBeBackup);
+        }
+        self.take(Step::CreateWitnesses).await
     }
 
     async fn load(&self) -> Result<(), Error> {
