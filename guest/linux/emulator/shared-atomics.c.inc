@@ -1,10 +1,14 @@
-// x86-64 atomics that RISC-V has no instruction for, on memory that processes share. Part of QEMU's accel/tcg/user-exec.c.
+// x86-64 atomics that RV64GC has no instruction for. Part of QEMU's accel/tcg/user-exec.c.
 //
-// For an unaligned or 16-byte atomic, QEMU stops the other threads of its own process, and of no other. On a shared page it
-// now also holds a lock that all emulated processes take, and works on a copy of the one or two aligned words that hold the operand.
-// Those go back by compare-and-swap, so no other store is lost. A plain load in another process can still fall between the two.
+// spanvm's CPU has `amocas`, on an aligned pair of words or on eight bytes anywhere in a cache line. A 16-byte atomic is one of those.
+// An unaligned one works on a copy of its operand, which goes back by another.
+//
+// An operand that spans two lines takes one for each. QEMU then stops the other threads of its own process, and on a shared page it also
+// holds a lock that all emulated processes take. No store is lost, but a plain load in another process can fall between the two.
 
 #include <sys/file.h>
+
+enum { LINE_BYTES = 64 };
 
 // Whether the instruction that last asked for an exclusive step was such an atomic.
 __thread bool next_step_is_shared;
@@ -23,6 +27,12 @@ static G_NORETURN void give_up_atomic(const char *reason) {
     _exit(128 + SIGBUS);
 }
 
+// amocas.d.aqrl, which Debian 12's assembler does not know by name.
+static uint64_t compare_and_swap(void *word, uint64_t held, uint64_t wanted) {
+    __asm__ volatile(".insn r 0x2f, 3, 0x17, %0, %1, %2" : "+r"(held) : "r"(word), "r"(wanted) : "memory");
+    return held;
+}
+
 // Every emulated process runs the same file, even in a container, and Linux frees its lock if the holder dies.
 static void lock_other_processes_out(void) {
     shared_atomic.lock = open("/proc/self/exe", O_RDONLY | O_CLOEXEC);
@@ -38,27 +48,28 @@ void end_shared_step(void) {
     next_step_is_shared = false, shared_atomic.words = NULL, shared_atomic.lock = -1;
 }
 
-// Returns an aligned copy of the operand, or starts the instruction again as an exclusive step.
+// Returns an aligned copy of an unaligned operand, or starts the instruction again as an exclusive step.
 static void *begin_shared_atomic(CPUState *cpu, vaddr address, int size, uintptr_t caller) {
-    if (!cpu_in_exclusive_context(cpu)) {
+    vaddr first = MIN(address, (address | (LINE_BYTES - 1)) - 7);
+    int offset = address - first, count = (offset + size + 7) / 8;
+    if (count > 1 && !cpu_in_exclusive_context(cpu)) {
         next_step_is_shared = (page_get_flags(address) | page_get_flags(address + size - 1)) & PAGE_SHARED;
         cpu_loop_exit_atomic(cpu, caller);
     }
-    uint64_t *words = g2h(cpu, address & ~7ull), *before = shared_atomic.before;
-    int offset = address & 7, count = (offset + size + 7) / 8;
+    uint64_t *words = g2h(cpu, first), *before = shared_atomic.before;
     set_helper_retaddr(caller);
     for (int i = 0; i < count; i++)
-        qatomic_fetch_or(&words[i], 0);  // faults as the instruction would
-    if (shared_atomic.lock < 0)
+        before[i] = compare_and_swap(&words[i], 0, 0);  // faults as the instruction would
+    if (count > 1 && shared_atomic.lock < 0)
         lock_other_processes_out();
 
     shared_atomic.words = words, shared_atomic.count = count, shared_atomic.offset = offset, shared_atomic.size = size;
     memset(shared_atomic.masks, 0, sizeof shared_atomic.masks);
     memset((char *)shared_atomic.masks + offset, 0xff, size);
-    do {
-        for (int i = 0; i < count; i++)
-            before[i] = qatomic_load_acquire(&words[i]);
-    } while ((qatomic_load_acquire(&words[0]) ^ before[0]) & shared_atomic.masks[0]);
+    for (bool is_steady = count == 1; !is_steady;) {
+        before[0] = qatomic_load_acquire(&words[0]), before[1] = qatomic_load_acquire(&words[1]);
+        is_steady = !((qatomic_load_acquire(&words[0]) ^ before[0]) & shared_atomic.masks[0]);
+    }
     return memcpy(&shared_atomic.operand, (char *)before + offset, size);
 }
 
@@ -66,7 +77,7 @@ static void *begin_shared_atomic(CPUState *cpu, vaddr address, int size, uintptr
 static bool swap_part(uint64_t *word, uint64_t mask, uint64_t before, uint64_t after) {
     for (uint64_t seen = before; !((seen ^ before) & mask);) {
         uint64_t expected = seen;
-        seen = qatomic_cmpxchg(word, expected, (expected & ~mask) | (after & mask));
+        seen = compare_and_swap(word, expected, (expected & ~mask) | (after & mask));
         if (seen == expected)
             return true;
     }
@@ -95,10 +106,13 @@ static void *atomic_mmu_lookup(CPUState *cpu, vaddr address, MemOpIdx access, in
 
 Int128 helper_locked_cmpxchg16b(CPUArchState *env, target_ulong address, Int128 expected, Int128 wanted) {
     MemOpIdx access = make_memop_idx(MO_LE | MO_128 | MO_ALIGN, MMU_USER_IDX);
-    Int128 *operand = atomic_mmu_lookup(env_cpu(env), address, access, sizeof *operand, GETPC()), found = *operand;
-    if (int128_eq(found, expected))
-        *operand = wanted;
-    commit_shared_atomic(env_cpu(env), GETPC());
+    void *pair = atomic_mmu_lookup(env_cpu(env), address, access, sizeof(Int128), GETPC());
+    uint64_t halves[] = {int128_getlo(expected), int128_gethi(expected), int128_getlo(wanted), int128_gethi(wanted)};
+    // amocas.q.aqrl, on pairs of registers that no call may come between.
+    register uint64_t low __asm__("a2") = halves[0], high __asm__("a3") = halves[1];
+    register uint64_t new_low __asm__("a4") = halves[2], new_high __asm__("a5") = halves[3];
+    __asm__ volatile(".insn r 0x2f, 4, 0x17, %0, %2, %3" : "+r"(low), "+r"(high) : "r"(pair), "r"(new_low), "r"(new_high) : "memory");
+    halves[0] = low, halves[1] = high;
     clear_helper_retaddr();
-    return found;
+    return int128_make128(halves[0], halves[1]);
 }

@@ -86,12 +86,12 @@ impl Frame {
         }
     }
 
-    /// Stores `new` in an aligned word of `BYTES` (4 or 8) bytes if it holds `expected`, atomically and as a
-    /// full fence. Returns what it held, zero-extended. Only the low `BYTES` bytes of the arguments count.
+    /// Stores `new` in `BYTES` (4 or 8) bytes of one line if they hold `expected`, atomically and as a
+    /// full fence. Returns what they held, zero-extended. Only the low `BYTES` bytes of the arguments count.
     #[inline]
     pub fn compare_and_swap<const BYTES: usize>(self, offset: usize, expected: u64, new: u64) -> u64 {
         const { assert!(BYTES >= 4) };
-        assert!(offset.is_multiple_of(BYTES));
+        assert!(offset % LINE_BYTES <= LINE_BYTES - BYTES, "a split lock would stall the whole host");
         let at = self.word::<BYTES>(offset);
         let mut held = if BYTES == 4 { u64::from(expected as u32) } else { expected };
         macro_rules! exchange {
@@ -107,6 +107,21 @@ impl Frame {
             }
         }
         held
+    }
+
+    /// The same for an aligned pair of words, of which the lower comes first.
+    pub fn compare_and_swap_pair(self, offset: usize, expected: [u64; 2], new: [u64; 2]) -> [u64; 2] {
+        assert!(offset.is_multiple_of(16));
+        let (at, [mut low, mut high]) = (self.word::<8>(offset), expected);
+        // SAFETY: the pair is aligned, and so inside the frame. The compiler's own `rbx` is put back.
+        unsafe {
+            asm!(
+                "xchg rsi, rbx", "lock cmpxchg16b [rdi]", "mov rbx, rsi",
+                in("rdi") at, inout("rsi") new[0] => _, in("rcx") new[1], inout("rax") low, inout("rdx") high,
+                options(nostack),
+            );
+        }
+        [low, high]
     }
 
     #[inline(always)]

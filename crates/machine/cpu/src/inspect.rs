@@ -59,6 +59,7 @@ impl Tlb {
 pub(crate) fn stores(instruction: Instruction) -> bool {
     match instruction {
         Atomic(atomic) => atomic.op != AtomicOp::Lr,
+        CompareAndSwap { .. } => true,
         _ => matches!(instruction, Sb(_) | Sh(_) | Sw(_) | Sd(_) | Fsw(_) | Fsd(_) | CboZero { .. }),
     }
 }
@@ -68,6 +69,7 @@ pub(crate) fn accessed_by(instruction: Instruction, hart: &Hart) -> Option<u64> 
         Lb(i) | Lh(i) | Lw(i) | Ld(i) | Lbu(i) | Lhu(i) | Lwu(i) | Flw(i) | Fld(i) => (i.rs1, i.imm),
         Sb(s) | Sh(s) | Sw(s) | Sd(s) | Fsw(s) | Fsd(s) => (s.rs1, s.offset),
         Atomic(atomic) => (atomic.operands.rs1, 0),
+        CompareAndSwap { operands, .. } => (operands.rs1, 0),
         CboZero { rs1 } => (rs1, 0),
         _ => return None,
     };

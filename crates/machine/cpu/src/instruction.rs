@@ -95,6 +95,8 @@ pub enum Instruction {
     FenceI,
     CboZero { rs1: Register },
     Atomic(Atomic),
+    /// `amocas` of Zacas, on 4, 8 or 16 bytes. With 16, `rd` and `rs2` each name a pair of registers.
+    CompareAndSwap { bytes: u8, operands: RType },
     Float(Float),
     System(System),
 }
@@ -207,7 +209,7 @@ pub enum CsrOp {
 
 impl Instruction {
     /// The integer register that it writes, and those that it reads, with the zero register for none. There is no answer
-    /// for a system or a floating-point instruction, unless that is a load or a store.
+    /// for `amocas`, a system or a floating-point instruction, unless that is a load or a store.
     pub fn integer_registers(&self) -> Option<(Register, [Register; 2])> {
         use Instruction::*;
         const NONE: Register = Register::ZERO;
@@ -227,7 +229,7 @@ impl Instruction {
             BitImmediate(_, i) => (i.rd, [i.rs1, NONE]),
             Bit(_, r) | Atomic(self::Atomic { operands: r, .. }) => (r.rd, [r.rs1, r.rs2]),
             Fence { .. } | FenceI => (NONE, [NONE; 2]),
-            Illegal | Float(_) | System(_) => return None,
+            Illegal | CompareAndSwap { .. } | Float(_) | System(_) => return None,
         })
     }
 
@@ -238,6 +240,7 @@ impl Instruction {
             Lb(_) | Lh(_) | Lw(_) | Ld(_) | Lbu(_) | Lhu(_) | Lwu(_) | Flw(_) | Fld(_) => true,
             Sb(_) | Sh(_) | Sw(_) | Sd(_) | Fsw(_) | Fsd(_) | CboZero { .. } | FenceI => true,
             Atomic(atomic) => atomic.op != AtomicOp::Lr,
+            CompareAndSwap { .. } => true,
             System(system) => {
                 !matches!(system, self::System::Pause | self::System::WrsNto | self::System::WrsSto)
             }

@@ -44,6 +44,7 @@ fn can_be_in_spin(instruction: &Instruction) -> bool {
     match instruction {
         Atomic(AtomicInstruction { op, .. }) => matches!(op, AtomicOp::Lr | AtomicOp::Swap | AtomicOp::Or),
         Sb(_) | Sh(_) | Sw(_) | Sd(_) | Fsw(_) | Fsd(_) | CboZero { .. } | Float(_) | System(_) => false,
+        CompareAndSwap { .. } => false,
         _ => true,
     }
 }

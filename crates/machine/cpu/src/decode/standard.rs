@@ -37,6 +37,7 @@ pub(super) fn decode(bits: Bits) -> Option<Instruction> {
         0b00_100 | 0b00_110 => register_immediate(bits),
         0b00_101 => Some(Auipc { rd, imm: bits.signed([(31, 12)], 12) }),
         0b01_000 | 0b01_001 => store(bits),
+        0b01_011 if bits.field(31, 27) == 0b00101 => compare_and_swap(bits),
         0b01_011 => atomic(bits),
         0b01_100 => register_register(bits),
         0b01_101 => Some(Lui { rd, imm: bits.signed([(31, 12)], 12) }),
@@ -166,6 +167,13 @@ fn miscellaneous_memory(bits: Bits) -> Option<Instruction> {
         2 if bits.field(31, 20) == 4 && rd == Register::ZERO => Some(CboZero { rs1 }),
         _ => None,
     }
+}
+
+fn compare_and_swap(bits: Bits) -> Option<Instruction> {
+    let operands @ RType { rd, rs2, .. } = bits.r_type();
+    let names_pairs = (rd.index() | rs2.index()).is_multiple_of(2);
+    matches!((bits.funct3(), names_pairs), (2 | 3, _) | (4, true))
+        .then(|| CompareAndSwap { bytes: 1 << bits.funct3(), operands })
 }
 
 fn atomic(bits: Bits) -> Option<Instruction> {

@@ -9,12 +9,12 @@
 
 use std::sync::atomic::{Ordering, fence};
 
-use spanvm_units::{Access, Use};
+use spanvm_units::{Access, LINE_BYTES, Use};
 
 use super::{Stop, Stretch};
 use crate::decode::{decode, length};
 use crate::hart::{Destination, Reservation};
-use crate::instruction::{Atomic, AtomicOp, Instruction, Register, Width};
+use crate::instruction::{Atomic, AtomicOp, Instruction, RType, Register, Width};
 use crate::mmu::{Obstacle, Spot, offset_of};
 use crate::runahead::locks::{HELD_LOCK, may_take_lock};
 use crate::trap::{Exception, Purpose};
@@ -79,6 +79,38 @@ impl Stretch<'_> {
             self.hart.end_reservation();
         }
         self.hart.deliver(Destination::Signed(atomic.operands.rd), BYTES, result);
+        Ok(())
+    }
+
+    /// `amocas`. The emulator for x86-64 needs it, so a word or a double may lie anywhere in a cache line, as there.
+    #[inline(never)]
+    pub(super) fn compare_and_swap(
+        &mut self,
+        bytes: usize,
+        RType { rd, rs1, rs2 }: RType,
+    ) -> Result<(), Stop> {
+        let address = self.hart.get(rs1);
+        let granule_bytes = if bytes == 16 { bytes } else { LINE_BYTES };
+        if address as usize % granule_bytes + bytes > granule_bytes {
+            return Err(Exception::Misaligned(Purpose::Store, address).into());
+        }
+        let translation = self.mmu.translate(address, Purpose::Store)?;
+        let Spot { frame, offset, .. } =
+            self.mmu.ram_spot(address, bytes, translation, Purpose::Store, Access::Write)?;
+        // Both halves of the zero register's pair are zero.
+        let upper = |low: Register| if low == Register::ZERO { low } else { Register::new(low as u32 + 1) };
+        let [expected, new] = [rd, rs2].map(|low| [low, upper(low)].map(|half| self.hart.get(half)));
+        let held = match bytes {
+            4 => frame.compare_and_swap::<4>(offset, expected[0], new[0]) as i32 as u64,
+            8 => frame.compare_and_swap::<8>(offset, expected[0], new[0]),
+            _ => {
+                let [low, high] = frame.compare_and_swap_pair(offset, expected, new);
+                self.hart.set(upper(rd), high);
+                low
+            }
+        };
+        self.hart.set(rd, held);
+        self.hart.end_reservation();
         Ok(())
     }
 

@@ -179,7 +179,15 @@ fn can_travel(instruction: &Instruction) -> bool {
     use Instruction::*;
     !matches!(
         instruction,
-        Illegal | System(_) | Float(_) | Flw(_) | Fld(_) | Fsw(_) | Fsd(_) | CboZero { .. }
+        Illegal
+            | System(_)
+            | Float(_)
+            | Flw(_)
+            | Fld(_)
+            | Fsw(_)
+            | Fsd(_)
+            | CboZero { .. }
+            | CompareAndSwap { .. }
     )
 }
 

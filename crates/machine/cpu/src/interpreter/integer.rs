@@ -100,6 +100,7 @@ impl Stretch<'_> {
             FenceI => self.hart.end_reservation(),
             &CboZero { rs1 } => self.zero_block(rs1)?,
             Atomic(atomic) => self.atomic(atomic, code, next)?,
+            &CompareAndSwap { bytes, operands } => self.compare_and_swap(bytes.into(), operands)?,
             Float(float) => super::float::execute(self.hart, float)?,
         }
         Ok(Flow::Next)

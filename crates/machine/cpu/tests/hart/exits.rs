@@ -237,6 +237,54 @@ fn a_misaligned_sc_traps_even_without_a_reservation() {
 }
 
 #[test]
+fn amocas_stores_only_what_it_expects_and_returns_what_was_held() {
+    const OLD: [u64; 2] = [0x8877_6655_4433_2211, 0x0fed_cba9_8765_4321];
+    // The width, the offset, what `a0` and `a1` expect, what they then hold, and what the pair holds.
+    for (width, offset, expected, held, stored) in [
+        (4, 0, OLD, OLD, [5, 6]),
+        (4, 0, [OLD[0], 1], OLD, OLD),
+        (4, 0, [1, OLD[1]], OLD, OLD),
+        (3, 7, [0xedcb_a987_6543_2188, 9], [0xedcb_a987_6543_2188, 9], [0x0577_6655_4433_2211, 0x0f << 56]),
+        (3, 8, [1, 9], [OLD[1], 9], OLD),
+        (2, 4, [0x8877_6655, 9], [0xffff_ffff_8877_6655, 9], [0x5_4433_2211, OLD[1]]),
+    ] {
+        let mut machine = Machine::with_program(&format!(
+            "li t0, {DATA} + {offset}; li a2, 5; li a3, 6; .insn r 0x2f, {width}, 0x17, a0, t0, a2; ecall"
+        ));
+        machine.hart.x[10..12].copy_from_slice(&expected);
+        machine.ram.write(DATA, &OLD.map(u64::to_le_bytes).concat());
+        machine.limit(page(DATA), Some(Access::Read));
+        assert_eq!(machine.run(), Exit::Miss { page: page(DATA), access: Access::Write });
+        machine.limit(page(DATA), Some(Access::Write));
+        assert_eq!(machine.run_to_call()[..2], held);
+        assert_eq!([machine.ram.get(DATA), machine.ram.get(DATA + 8)], stored);
+    }
+}
+
+#[test]
+fn amocas_takes_the_zero_register_for_a_pair_of_zeros() {
+    let mut machine = Machine::with_program(&format!(
+        "li t0, {DATA}; li ra, 7; li a2, 5; li a3, 6; .insn r 0x2f, 4, 0x17, zero, t0, a2; ld a0, 8(t0)
+         .insn r 0x2f, 4, 0x17, a2, t0, zero; ld a1, 8(t0); mv a2, ra; ecall"
+    ));
+    assert_eq!(machine.run_to_call()[..3], [6, 0, 7]);
+}
+
+#[test]
+fn amocas_traps_across_a_line_at_a_device_and_on_an_odd_pair() {
+    for (width, rd, address, cause) in [
+        (2, "a0", DATA + 61, 6),
+        (3, "a0", DATA + 57, 6),
+        (4, "a0", DATA + 8, 6),
+        (4, "a0", UART, 7),
+        (4, "a1", DATA, 2),
+    ] {
+        let source = format!("li t0, {address}; .insn r 0x2f, {width}, 0x17, {rd}, t0, a2");
+        assert_eq!(Machine::with_program(&source).run_to_trap().0, cause, "{source}");
+    }
+}
+
+#[test]
 fn waiting_instructions_retire_and_give_up_the_core_in_either_mode() {
     for mode in ["", ENTER_USER_MODE] {
         for wait in ["pause", "wrs.nto", "wrs.sto"] {

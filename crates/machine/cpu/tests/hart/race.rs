@@ -50,6 +50,17 @@ pub fn assert_contended_atomics_lose_no_update(race: impl Fn(&str) -> Ram) {
     assert_eq!([ram.get(SHARED), ram.get(SHARED + 8)], [2 * STEPS; 2]);
 }
 
+/// Both harts count in both words of a pair with `amocas.q`, and trap if plain loads see only one word's new value.
+pub fn assert_pairs_change_as_one(race: impl Fn(&str) -> Ram) {
+    let ram = race(
+        "1: ld a0, (s1); ld a1, 8(s1); ld t0, (s1); bltu a1, a0, 2f; bgeu t0, a1, 3f
+         2: unimp
+         3: mv t0, a0; mv t1, a1; addi a2, a0, 1; addi a3, a1, 1; .insn r 0x2f, 4, 0x17, a0, s1, a2
+            bne a0, t0, 1b; bne a1, t1, 1b; addi s2, s2, -1; bnez s2, 1b",
+    );
+    assert_eq!([ram.get(SHARED), ram.get(SHARED + 8)], [2 * STEPS; 2]);
+}
+
 /// Store buffering: each hart counts up in its own word, and notes the other's after each step. Returns how
 /// many pairs of steps each missed the other's store.
 fn buffered_stores(store: &str, load: &str, race: impl Fn(&str) -> Ram) -> usize {

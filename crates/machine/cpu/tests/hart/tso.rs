@@ -34,3 +34,8 @@ fn stores_are_seen_in_order_and_whole_within_a_cache_line() {
 fn contended_atomics_lose_no_update() {
     race::assert_contended_atomics_lose_no_update(race);
 }
+
+#[test]
+fn pairs_change_as_one() {
+    race::assert_pairs_change_as_one(race);
+}

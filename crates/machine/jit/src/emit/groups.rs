@@ -126,8 +126,8 @@ impl Values {
             Addi(IType { rd, rs1, imm }) => (rd, self.registers[rs1.index()].plus(imm.into())),
             Add(RType { rd, rs1: Register::ZERO, rs2 }) => (rd, self.registers[rs2.index()]),
             Auipc { rd, imm } => (rd, self.page.plus(i64::from(op.offset) + i64::from(imm))),
-            // It may change what the hart can reach, so no group goes on past it.
-            System(_) => {
+            // The interpreter may change what the hart can reach, so no group goes on past it.
+            CompareAndSwap { .. } | System(_) => {
                 (self.registers, self.page) = (std::array::from_fn(|_| self.unknown()), self.unknown());
                 return;
             }

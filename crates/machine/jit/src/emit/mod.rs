@@ -109,7 +109,7 @@ impl<'a> Emitter<'a> {
             Atomic(atomic) => self.atomic(op, atomic),
             Float(float) => self.float(op, float),
             System(System::Csr(csr)) => self.csr(op, csr),
-            Illegal | System(_) => self.interpret(op),
+            Illegal | CompareAndSwap { .. } | System(_) => self.interpret(op),
             Jal { .. } | Jalr(_) => {}
             _ => self.integer(op),
         }

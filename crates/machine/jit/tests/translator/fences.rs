@@ -57,3 +57,8 @@ fn contended_atomics_lose_no_update() {
         assert_eq!([ram.get(SHARED), ram.get(SHARED + 8), ram.get(SHARED + 16)], [2 * STEPS, 2 * STEPS, 0]);
     }
 }
+
+#[test]
+fn pairs_change_as_one() {
+    race::assert_pairs_change_as_one(race);
+}

@@ -13,9 +13,14 @@ use super::Random;
 
 const RD_AND_RS1: u32 = 0x1f << 7 | 0x1f << 15;
 
-/// QEMU 7.2 has neither Zawrs nor Zicboz, so these have tests of their own.
+/// QEMU 7.2 has none of Zacas, Zawrs and Zicboz, so these have tests of their own.
 fn is_newer_than_qemu(instruction: Instruction) -> bool {
-    matches!(instruction, Instruction::CboZero { .. } | Instruction::System(System::WrsNto | System::WrsSto))
+    matches!(
+        instruction,
+        Instruction::CboZero { .. }
+            | Instruction::CompareAndSwap { .. }
+            | Instruction::System(System::WrsNto | System::WrsSto)
+    )
 }
 
 pub struct Opcode {

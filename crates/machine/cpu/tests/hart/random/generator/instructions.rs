@@ -95,7 +95,9 @@ impl Generator<'_> {
             Float(float) => self.float(opcode, bits, float)?,
             System(Sys::Csr(csr)) => self.csr(opcode, bits, csr)?,
             System(Sys::Sret | Sys::Wfi) => self.return_or_wait(opcode, bits),
-            System(Sys::Ecall | Sys::WrsNto | Sys::WrsSto) | CboZero { .. } => return None,
+            System(Sys::Ecall | Sys::WrsNto | Sys::WrsSto) | CboZero { .. } | CompareAndSwap { .. } => {
+                return None;
+            }
         }
         Some(())
     }
