@@ -6,7 +6,7 @@ These were weighed by reading. No fix was built for any of them, unless its row 
 |---|---|
 | Without `mseal`, a node that has been taken over can run a file that it has written. | An older kernel has nothing that keeps a process from changing its own arguments. That file has no more rights than the attacker has already. |
 | 2,048 overheard knocks fill a node's queue for ten seconds. | Both figures are bounds. Whoever can overhear the calls can mostly drop them too, which no rule of ours prevents. |
-| A guest can fill the disk under `--out` or `console.log`. | Nobody knows the right size of a result, and a cap would fail good jobs. The client stops with an error, and a quota bounds it. |
+| A guest can fill the disk under `--out`, or without a job under `console.log`. | Nobody knows the right size of a result, and a cap would fail good jobs. A first cap on every console's log dropped the only copy of a detached guest's output, so only a job's is bounded. The client stops with an error, and a quota bounds it. |
 | A key's holder can make a lane gather 1 GiB. | It must send those bytes, and could as well stop the guest. The old limit [lost guests](bugs/large-sync-loses-the-guest.md). |
 | Another user who can read a `--disk` can lock it, and the run is refused. | Two users' runs must keep each other from one file, by whichever name they have it. |
 | Two runs can share a `--disk` on a file system with no locks. | Each works on a copy, and the second is refused its write-back, so nothing is lost. A lock made of a file would outlive a killed client, and no other host could tell that it was stale. Refusing such file systems would break runs that work. |

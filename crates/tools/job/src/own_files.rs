@@ -12,8 +12,16 @@ use crate::if_present;
 const KEY: &str = "cluster.key";
 /// Every state folder has this. It may hold the user's own files too.
 const LOCK: &str = "client.lock";
-const RECORDS: [&str; 7] =
-    [LOCK, "run.json", "view.json", "events.jsonl", "console.log", "stdout.log", "stderr.log"];
+const RECORDS: [&str; 8] = [
+    LOCK,
+    "run.json",
+    "view.json",
+    "events.jsonl",
+    "events.jsonl.1",
+    "console.log",
+    "stdout.log",
+    "stderr.log",
+];
 
 /// Whether `path`, from the folder `start`, is a key, or holds a guest's streams or disks. No other guest is shown those.
 pub fn holds_secrets(start: impl AsFd, path: &Path) -> io::Result<bool> {

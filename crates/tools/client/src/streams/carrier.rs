@@ -85,7 +85,7 @@ impl Streams {
         is_detached: bool,
         notifier: Notifier,
     ) -> Result<(Arc<Self>, Sinks), Error> {
-        let (console, setup) = (Console::open(state)?, Setup::load(&state.setup())?);
+        let (console, setup) = (Console::open(state, job.is_some())?, Setup::load(&state.setup())?);
         let kind = match (is_detached, &job) {
             (true, _) => Kind::OwnLog,
             (false, Some(_)) => Kind::Job,

@@ -47,7 +47,7 @@ fn kill_in(line: &str) -> Option<String> {
 }
 
 fn emulation_in(line: &str) -> Option<String> {
-    let advice = "the guest emulates x86-64 programs, without AVX, and 15 to 60 times more slowly than the host would run them";
+    let advice = "the guest emulates x86-64 programs, without AVX, and 20 to 45 times more slowly than the host would run them";
     line.contains(EMULATING).then(|| advice.into())
 }
 
