@@ -116,7 +116,7 @@ impl Findings {
     }
 
     /// The page or else the function that has a fifth or more of some kind of time. Idle vCPUs wait for whatever the others do.
-    fn culprit(&self, doing: Doing) -> Option<String> {
+    pub(crate) fn culprit(&self, doing: Doing) -> Option<String> {
         let nanos = |cost: &Cost| match doing {
             Doing::Idle => cost.nanos.total() - cost.nanos.get(Doing::Idle),
             _ => cost.nanos.get(doing),

@@ -11,9 +11,9 @@ use spanvm_control::{Activity, Description};
 use spanvm_profile::{Count, Doing, Readings, Tally};
 use spanvm_units::NodeId;
 
-use crate::Dials;
 use crate::diagnosis::Diagnosis;
 use crate::words::{bytes, duration, plural};
+use crate::{Dials, Findings};
 
 /// A shorter job is outweighed by its boot.
 const LEAST_DIAGNOSED_SECONDS: f64 = 30.0;
@@ -33,6 +33,7 @@ pub struct Summary {
     nodes: Vec<Node>,
     /// The members whose figures are missing from the sums.
     silent_nodes: Vec<NodeId>,
+    diagnosis: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -65,6 +66,7 @@ impl Summary {
             misses: counts.get(Count::Misses),
             counts,
             silent_nodes,
+            diagnosis: None,
             vcpu_nanos: readings().flat_map(|readings| readings.vcpu_nanos.iter()).collect(),
             busiest_page_transfers: most(|readings| readings.busiest_page_transfers),
             busiest_page_copies: most(|readings| readings.busiest_page_copies),
@@ -73,6 +75,26 @@ impl Summary {
                 .map(|node| Node { id: node.member.id, dials: (&node.usage).into() })
                 .collect(),
         }
+    }
+
+    /// Adds why a long job on several nodes was held back, if it was. `samples` can name the page or the function.
+    #[must_use]
+    pub fn diagnosed(self, samples: Option<&Findings>) -> Self {
+        let dials = || self.nodes.iter().map(|node| &node.dials);
+        let diagnosis = Diagnosis {
+            instructions: dials().map(|dials| dials.counts.get(Count::Instructions)).collect(),
+            vcpus: BTreeSet::from_iter(dials().flat_map(|dials| dials.accounts.keys())).len(),
+            nanos: &self.vcpu_nanos,
+            culprit: &|doing| samples?.culprit(doing),
+        };
+        let is_long = self.job_seconds >= Some(LEAST_DIAGNOSED_SECONDS);
+        let is_slow = is_long && self.nodes.len() > 1 && diagnosis.hindrance().is_some();
+        Self { diagnosis: is_slow.then(|| diagnosis.to_string()), ..self }
+    }
+
+    /// That one line.
+    pub fn diagnosis(&self) -> Option<&str> {
+        self.diagnosis.as_deref()
     }
 }
 
@@ -107,18 +129,6 @@ impl fmt::Display for Summary {
             "vCPUs were busy for {}, and waited for remote memory for {share:.0}% of that",
             time(busy as f64 / 1e9)
         )?;
-
-        let dials = || self.nodes.iter().map(|node| &node.dials);
-        let diagnosis = Diagnosis {
-            instructions: dials().map(|dials| dials.counts.get(Count::Instructions)).collect(),
-            vcpus: BTreeSet::from_iter(dials().flat_map(|dials| dials.accounts.keys())).len(),
-            nanos: &self.vcpu_nanos,
-            culprit: &|_| None,
-        };
-        let is_long = self.job_seconds >= Some(LEAST_DIAGNOSED_SECONDS);
-        if is_long && self.nodes.len() > 1 && diagnosis.hindrance().is_some() {
-            write!(f, "\n{diagnosis}")?;
-        }
-        Ok(())
+        self.diagnosis.iter().try_for_each(|diagnosis| write!(f, "\n{diagnosis}"))
     }
 }

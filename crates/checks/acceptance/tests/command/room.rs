@@ -58,6 +58,18 @@ fn plan_tells_the_truth_about_a_server_that_shows_188_gib() {
 }
 
 #[test]
+fn plan_says_what_share_of_the_guest_a_node_can_cache() {
+    let sandbox = Sandbox::new();
+    let cache = |flags: &str| plan(&sandbox, flags).1["cache"].clone();
+    let full = cache("--cpus 384 --memory 1536G --nodes 10 --node-memory 184G");
+    assert!(full["bytes"] == 10 * GIB && full["holds_all"] == false && full["hub_bytes"].is_null(), "{full}");
+    assert!((full["share"].as_f64().unwrap() - 10.0 / 1536.0).abs() < 1e-9, "{full}");
+    assert!(cache("--memory 8G --nodes 10 --node-memory 2G")["hub_bytes"] == 2 * GIB);
+    assert!(cache("--memory 1G --nodes 4 --node-memory 4G")["holds_all"] == true);
+    assert!(cache("--memory 1G --nodes 1 --node-memory 4G").is_null());
+}
+
+#[test]
 fn run_refuses_what_plan_refuses_in_the_same_words() {
     let sandbox = Sandbox::new();
     let flags = "--nodes 4 --memory 1G --node-memory 200M";

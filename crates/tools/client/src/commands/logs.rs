@@ -81,7 +81,9 @@ impl Tail {
 pub fn logs(state: &StateFolder, console: bool, follow: bool) -> Result<(), Error> {
     let run = state.run()?;
     let tails = match run.detached {
-        _ if console || !run.has_job => vec![Tail::open(state.console_log(), 0).map(|tail| Tail { may_have_hole: run.has_job, ..tail })],
+        _ if console || !run.has_job => {
+            vec![Tail::open(state.console_log(), 0).map(|tail| Tail { may_have_hole: run.has_job, ..tail })]
+        }
         true if follow => STREAMS.map(|stream| Tail::follow(state, stream, 0)).into(),
         true => STREAMS.map(|stream| Tail::open(log_path(state, stream), 0)).into(),
         false => return Err(Error::NoLogs),

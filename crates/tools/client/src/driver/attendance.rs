@@ -36,6 +36,7 @@ use crate::streams::kernel_log::{self, BootWatch};
 use crate::streams::notice::{Notice, Notifier};
 use crate::streams::session::Outbound;
 use crate::streams::stdin::{self, OtherStdin, Stdin};
+use crate::watch::samples::Samples;
 use crate::watch::summary;
 use crate::{Error, StateFolder, Subject, outlet, say};
 
@@ -66,6 +67,7 @@ pub(super) struct Attendance {
     painter: Option<Painter>,
     terminal: Option<RawTerminal>,
     boot: BootWatch,
+    samples: Samples,
     held: Option<HeldSignal>,
     /// The threads whose [pipes have closed](crate::streams::pipe_end), and which wait behind that signal.
     closed_pipes: Vec<Sender<()>>,
@@ -129,6 +131,7 @@ impl Attendance {
             painter: None,
             terminal: None,
             boot: BootWatch::new(state.console_log()),
+            samples: Samples::default(),
             held: None,
             closed_pipes: Vec::new(),
             resuming: None,
@@ -200,7 +203,7 @@ impl Attendance {
                 let verdict = remains::judge(state, Outlets { has_out: streams.has_out(), has_other });
                 return Ok(Event::Results(shortfall, verdict));
             }
-            Duty::GiveSummary => summary::give(state, run)?,
+            Duty::GiveSummary => summary::give(state, run, &self.samples)?,
             Duty::AwaitPowerOff => self.await_power_off(state, nodes, run),
             Duty::HasCommand => return answer(streams.has_command()),
             Duty::HasJobStarted => return answer(streams.has_job_started()),
@@ -227,6 +230,7 @@ impl Attendance {
             window::follow(state, self.is_new)?;
         }
         self.stdin.take().into_iter().for_each(|stdin| self.streams.clone().read_stdin(stdin));
+        self.samples = summary::sample(state, run);
         let follower = self.follower.take().expect("a guest is followed once");
         let (notifier, log, has_job) = (self.notifier.clone(), state.console_log(), run.has_job);
         self.following = Some(thread::spawn(move || {

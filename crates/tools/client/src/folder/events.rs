@@ -72,7 +72,8 @@ impl Chronicle {
     /// Goes on from where the log ends. A damaged line is passed over, and a torn one is ended.
     pub fn resume(state: &StateFolder) -> Self {
         let mut chronicle = Self::default();
-        let [older, log] = [older_log(state), state.event_log()].map(|path| fs::read(path).unwrap_or_default());
+        let [older, log] =
+            [older_log(state), state.event_log()].map(|path| fs::read(path).unwrap_or_default());
         for line in [&older, &log].into_iter().flat_map(|text| text.split(|&byte| byte == b'\n')) {
             serde_json::from_slice(line).into_iter().for_each(|event| _ = chronicle.is_new(&event));
         }
@@ -122,7 +123,8 @@ mod tests {
         let news = |number| Entry::News { text: format!("{number}{}", " ".repeat(1 << 20)) };
         begin(&state, &Entry::JobStarted).unwrap();
         (0..40).for_each(|number| record(&state, &news(number)));
-        let sizes = [older_log(&state), state.event_log()].map(|path| fs::metadata(path).unwrap().len() >> 20);
+        let sizes =
+            [older_log(&state), state.event_log()].map(|path| fs::metadata(path).unwrap().len() >> 20);
         assert_eq!(sizes, [16, 8]);
         let mut chronicle = Chronicle::resume(&state);
         assert_eq!([15, 16, 39].map(|number| chronicle.is_new(&news(number))), [true, false, false]);

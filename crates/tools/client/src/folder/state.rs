@@ -330,7 +330,9 @@ impl StateFolder {
         let (mut parts, mut to_sync) = (vec![self.streams()], vec![self.path.clone()]);
         let logs: &[_] = if earlier.detached { &["stdout.log", "stderr.log"] } else { &[] };
         parts.extend(
-            logs.iter().chain(&["console.log", "view.json", "events.jsonl", "events.jsonl.1"]).map(|it| self.path.join(it)),
+            logs.iter()
+                .chain(&["console.log", "view.json", "events.jsonl", "events.jsonl.1"])
+                .map(|it| self.path.join(it)),
         );
         let there =
             |path: &Path| kept.path.join(path.strip_prefix(&self.path).expect("it is a part of the folder"));
@@ -368,8 +370,10 @@ impl StateFolder {
         }
         removed(&self.streams(), fs::remove_dir_all(self.streams()))?;
         let logs: &[_] = if earlier.detached { &["stdout.log", "stderr.log"] } else { &[] };
-        for path in
-            logs.iter().chain(&["console.log", "view.json", "events.jsonl.1", "run.json"]).map(|name| self.path.join(name))
+        for path in logs
+            .iter()
+            .chain(&["console.log", "view.json", "events.jsonl.1", "run.json"])
+            .map(|name| self.path.join(name))
         {
             removed(&path, fs::remove_file(&path))?;
         }

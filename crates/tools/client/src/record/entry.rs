@@ -39,6 +39,10 @@ pub(crate) enum Entry {
     Trouble {
         text: String,
     },
+    /// Why a long job was no faster.
+    Slow {
+        text: String,
+    },
     Detached,
     Attached,
     Failed {

@@ -1,5 +1,6 @@
 //! What a guest needs, and whether it fits.
 
+mod cache;
 pub(crate) mod machine;
 pub(crate) mod plan;
 pub(crate) mod protection;

@@ -13,6 +13,7 @@ use spanvm_membership::{Aftermath, Layout, Member, Shape, View, aftermath_of, la
 use spanvm_policy::{Heuristic, Switches};
 use spanvm_units::{LOG_PAGES_PER_PARITY_PAGE, NodeId, PAGE_BYTES};
 
+use super::cache::Cache;
 use super::machine::{check_linux_can_use, check_size};
 use super::protection::{Headroom, Protection};
 use super::storage::{Storage, StorageOptions};
@@ -56,6 +57,7 @@ pub struct Forecast {
     /// Why `spanvm run` would refuse it, if it would.
     refusal: Option<String>,
     start: Option<Fullest>,
+    cache: Option<Cache>,
     after_loss: Option<Loss>,
     server: Server,
     storage: Storage,
@@ -160,6 +162,7 @@ pub fn plan(
         durable: with_log.is_some(),
         redo_log_bytes,
         remedy: start.is_none_or(|start| start.on_disk_bytes > 0).then(|| Remedy::find(options, cores)),
+        cache: view.as_ref().ok().filter(|_| options.nodes > 1).map(Cache::of),
         refusal: view.err().map(|refusal| refusal.to_string()),
         start,
         after_loss,
@@ -306,6 +309,7 @@ impl fmt::Display for Forecast {
                 "But a node may grow to {needed}, and its server has {available}, so Linux may kill it."
             )?;
         }
+        self.cache.iter().try_for_each(|cache| write!(f, "\n{cache}"))?;
         writeln!(f)?;
         let Some(loss) = self.after_loss else {
             start.rows().iter().try_for_each(|(name, cell)| writeln!(f, "{name:<26}{cell:>14}"))?;

@@ -4,6 +4,7 @@ mod metrics;
 mod monitor;
 mod profile;
 mod rooms;
+pub(crate) mod samples;
 pub(crate) mod summary;
 mod top;
 

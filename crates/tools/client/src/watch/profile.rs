@@ -75,7 +75,7 @@ fn wait_for_members(target: &mut Target) -> Result<Roster, Error> {
     }
 }
 
-fn watch(
+pub(super) fn watch(
     member: &Member,
     keys: &Keys,
     run: RunId,

@@ -1,6 +1,6 @@
 //! The figures of a run that has ended: for `--summary`, and for a user at a terminal.
 //!
-//! A job's stderr that goes to a file or a pipe is the job's alone.
+//! A job's stderr that goes to a file or a pipe is the job's alone. So why a long job was slow also goes to the event log.
 
 use std::fs::File;
 use std::io::{self, IsTerminal, Write};
@@ -12,21 +12,42 @@ use spanvm_control::Connection;
 use spanvm_job::{close_written, open_resolved};
 use spanvm_watch::Summary;
 
+use super::samples::Samples;
+use crate::folder::events;
 use crate::host::fanout::fan_out;
 use crate::host::keys::load_keys;
+use crate::record::entry::Entry;
 use crate::record::run::Run;
 use crate::streams::carrier::job_began;
 use crate::{Error, StateFolder, say};
 
 const PATIENCE: Duration = Duration::from_secs(3);
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
+/// With nobody watching, a job is sampled only this often, and one that is shorter is not looked at.
+const LONG: Duration = Duration::from_secs(600);
+
+fn has_audience(run: &Run) -> bool {
+    run.has_job && io::stderr().is_terminal()
+}
+
+/// Begins to learn what holds a job back.
+pub(crate) fn sample(state: &StateFolder, run: &Run) -> Samples {
+    let interval = if has_audience(run) { SAMPLE_INTERVAL } else { LONG };
+    if run.has_job { Samples::start(state, run, interval) } else { Samples::default() }
+}
 
 /// Asks the members for their figures, so it must come before they are stopped.
-pub(crate) fn give(state: &StateFolder, run: &Run) -> Result<(), Error> {
-    let has_audience = run.has_job && io::stderr().is_terminal();
-    if !has_audience && run.summary.is_none() {
-        return Ok(());
+pub(crate) fn give(state: &StateFolder, run: &Run, samples: &Samples) -> Result<(), Error> {
+    let is_long = job_began(state).and_then(|began| began.elapsed().ok()) >= Some(LONG);
+    let has_audience = has_audience(run);
+    let is_asked_for = has_audience || run.summary.is_some();
+    let summary = match (is_asked_for || is_long).then(|| gather(state, run)) {
+        Some(summary) if is_asked_for || summary.is_ok() => summary?.diagnosed(samples.findings().as_ref()),
+        _ => return Ok(()),
+    };
+    if let Some(text) = summary.diagnosis().filter(|_| is_long) {
+        events::record(state, &Entry::Slow { text: text.into() });
     }
-    let summary = gather(state, run)?;
     if has_audience {
         summary.to_string().lines().for_each(say);
     }
