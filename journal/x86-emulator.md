@@ -17,10 +17,10 @@ Advice and robust lists go straight to Linux, since both CPUs have the same page
 
 | Option | |
 |---|---|
-| `amocas.q` and misaligned atomics in spanvm's CPU | Exact, and the fastest. It needs them in the interpreter, the translator, lines and chunks. Not tried, and the right next step. |
+| `amocas.q` and misaligned atomics in spanvm's CPU | Exact, and the fastest. We guessed that it needed work in the interpreter, the translator, lines and chunks, and put it off. Taken [later](#amocas). |
 | Refuse whenever another process maps the page | Exact, but only the child dies. A parent that ignores its status still prints a wrong count, and every lock-free list in shared memory stops working. |
 | Refuse only if both words change | Exact for counters, and refuses the usual use, which is a pointer with a tag. |
-| **A lock for all emulated processes, and each word stored by compare-and-swap** | Taken. |
+| **A lock for all emulated processes, and each word stored by compare-and-swap** | Taken at first, and kept for operands that span two lines. |
 
 The lock is `flock` on the emulator's own file, which every container and user reaches as `/proc/self/exe`, and which a death frees. Private memory takes the old path.
 The compare-and-swap catches plain stores and narrower atomics, which take no lock. One that comes before anything is stored starts the instruction again. One that changes the second word between the two stores kills the program with a message.
@@ -28,7 +28,32 @@ The lower word goes first, since that is where a list keeps the pointer that nar
 
 600,000 contended updates by two processes take under 8 s with the guest's start (`x86-atomics-lose-updates`, four cores of an AMD EPYC, one run).
 
-**What stays wrong.** A plain load in another process can fall between the two stores, and see one word new and the other old. A SIGKILL there leaves half of the update.
-An unaligned plain load that spans both words can so read a value that never was. Only the first option ends that.
+That left a wrong answer. A plain load in another process could fall between the two stores, and see one word new and the other old. A SIGKILL there left half of the update.
 
-**Tests,** in `tests/defects/programs`: `x86-atomics-lose-updates`, `x86-wide-atomics-lose-updates`, `x86-advice-is-dropped`, `x86-dead-owner-keeps-its-lock` and `x86-ended-thread-keeps-its-lock`.
+## `amocas`
+
+The guess was wrong: the instruction takes thirty lines of the interpreter, and one `lock cmpxchg16b`. The translator leaves it to the interpreter, and lines and chunks see an update of some words of one line, as for any other atomic.
+A word or a double may lie anywhere in a line, so the emulator serves every unaligned atomic by one `amocas.d` on the eight bytes around it. It stops no thread for either, on private memory too.
+The extension is not announced, so that no kernel or library begins to use the slow path.
+
+| One run each, on four cores of an AMD EPYC | Two stores under a lock | `amocas` |
+|---|---|---|
+| Halves seen in `x86-atomics-tear`, of 16-byte and of unaligned updates | 9,983 and 8,437 | 0 and 0 |
+| `x86-atomics-lose-updates`, with the guest's start | under 8 s | 3 s |
+
+The first also saw none on three spread nodes, with default lines, `eager` and `eager-chunks`.
+
+## What stays
+
+An operand that spans two cache lines still takes two stores under the lock. One plain load of it can tear on a real x86-64 too, but two loads in order cannot, and SIGKILL cannot leave half there.
+If a narrower store changes the second part between the two, the program dies of SIGBUS and says why.
+
+| Option | |
+|---|---|
+| A split lock on the host | It cannot span two frames, and a host may throttle or kill the node for it. |
+| Stop the node's other vCPUs for one instruction | Exact, but it needs a new exit, the stop-the-world lock, and pins that outlast it. Not built. |
+| SIGBUS, as under Linux's `split_lock_detect=fatal` | It would end counters that are right today. |
+
+With `QEMU_CPU=max` a program may take an aligned 16-byte load for atomic, and QEMU makes that so only among its own threads.
+
+**Tests,** in `tests/defects/programs`: `x86-atomics-tear`, `x86-atomics-lose-updates`, `x86-wide-atomics-lose-updates`, `x86-advice-is-dropped`, `x86-dead-owner-keeps-its-lock` and `x86-ended-thread-keeps-its-lock`.
