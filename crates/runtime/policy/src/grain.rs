@@ -251,8 +251,9 @@ impl Grains {
     }
 
     /// A program must wait for a whole page, so many instructions after its vCPU last did. Another node may have taken it.
-    pub fn on_page_miss(&self, page: PageNumber, instructions: u64, was_taken: bool) {
-        if !self.may_use_chunks() || self.renting.is_on() {
+    /// A node that rents `has_lines`, unless it has the vCPUs behind a slow link.
+    pub fn on_page_miss(&self, page: PageNumber, instructions: u64, was_taken: bool, has_lines: bool) {
+        if !self.may_use_chunks() || self.renting.is_on() && has_lines {
             return;
         }
         // Gathered vCPUs only call for chunks. They may have to stay, and renting would end compression.
@@ -303,7 +304,12 @@ impl Grains {
         self.regions.used_pages().max(self.scatter.vast_pages().unwrap_or(0)) as u64
     }
 
-    /// Whether most of those are only read.
+    /// Over how many pages the misses of whole ones have lately been scattered.
+    pub fn scattered_pages(&self) -> u64 {
+        self.scatter.pages() as u64
+    }
+
+    /// Whether most rented pages are only read.
     pub fn are_mostly_read(&self) -> bool {
         self.regions.only_read_pages() > self.regions.used_pages() / 2
     }

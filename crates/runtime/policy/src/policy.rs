@@ -385,7 +385,13 @@ impl Policy {
         let (retired, repeats) = history.misses_at;
         history.misses_at = (cpu.retired, if retired == cpu.retired { repeats.saturating_add(1) } else { 1 });
         if cpu.is_user && miss.line.is_some() {
-            self.grains.on_page_miss(page, cpu.retired.wrapping_sub(retired), self.is_contested(page));
+            let has_lines = !(situation.is_gathered && self.working_set.is_link_slow());
+            self.grains.on_page_miss(
+                page,
+                cpu.retired.wrapping_sub(retired),
+                self.is_contested(page),
+                has_lines,
+            );
         }
         if !self.grains.renting.is_on() && self.grains.was_lost(page) {
             let last = std::mem::replace(&mut history.refetched_at, cpu.retired);

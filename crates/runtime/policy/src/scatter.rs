@@ -85,6 +85,11 @@ impl Scatter {
         self.is_vast(regions).then_some(regions.len() * REGION_PAGES)
     }
 
+    /// The same, whatever its size.
+    pub fn pages(&self) -> usize {
+        self.evidence.lock().regions.len() * REGION_PAGES
+    }
+
     pub fn handle_time(&self, now: Duration) {
         let Some(mut evidence) = self.evidence.try_lock() else { return };
         evidence.now = now;

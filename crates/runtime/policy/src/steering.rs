@@ -107,6 +107,8 @@ pub struct Tally {
     pub is_busy_with_lines: bool,
     /// The most pages that one node has lately fetched lines from.
     pub rented_pages: u64,
+    /// The most that one node's misses of whole pages have lately been scattered over.
+    pub scattered_pages: u64,
     /// Whether some node only reads most of those.
     pub is_table_only_read: bool,
     /// How many chunks were undone because of what other vCPUs did.
@@ -222,6 +224,7 @@ impl Tally {
         self.relies_on_lines |= other.relies_on_lines;
         self.is_busy_with_lines |= other.is_busy_with_lines;
         self.rented_pages = self.rented_pages.max(other.rented_pages);
+        self.scattered_pages = self.scattered_pages.max(other.scattered_pages);
         self.is_table_only_read |= other.is_table_only_read;
         self.lost_chunks = self.lost_chunks.saturating_add(other.lost_chunks);
         self.voted_chunks = self.voted_chunks.saturating_add(other.voted_chunks);
@@ -248,6 +251,12 @@ impl Tally {
             self.rented_pages - self.rented_pages / 3
         };
         self.offer.is_some_and(|offer| compressed <= offer.room_pages)
+    }
+
+    /// Whether programs use a table that has twice as many pages as one node has room for, be it by the line or by the page.
+    pub(crate) fn outgrows_one_node(&self) -> bool {
+        let pages = self.rented_pages.max(self.scattered_pages);
+        self.offer.is_some_and(|offer| pages / 2 > offer.room_pages)
     }
 
     /// Adds the next epoch.
@@ -297,7 +306,7 @@ impl Tally {
     }
 
     /// Whether more vCPUs have work than one node has cores.
-    fn lacks_cores(&self) -> bool {
+    pub(crate) fn lacks_cores(&self) -> bool {
         self.active - self.active / 5 > self.one_node()
     }
 }

@@ -407,6 +407,7 @@ impl Dispatcher {
             is_busy_with_lines: report.tally.is_busy_with_lines || self.node.policy.grains.calls_for_chunks(),
             is_table_only_read: self.node.policy.grains.are_mostly_read(),
             rented_pages: self.node.policy.grains.rented_pages().max(report.tally.rented_pages),
+            scattered_pages: self.node.policy.grains.scattered_pages(),
             is_repairing,
             is_repair_awaited: self.devices.as_mut().is_some_and(Devices::awaits_repair),
             has_booted: self.node.policy.has_booted(),
