@@ -3,11 +3,7 @@
 //! They are spread, and run chunks, as soon as some node is busy with lines. They stay so while only one of them works, since a
 //! move would empty every cache. Threads that fight for locks undo chunk after chunk, and those that keep calling the kernel vote
 //! all the time. Both get less done than one node's cores would. So they are gathered, for twice as long each time in a row.
-//!
-//! Behind slow links every wait is long, and gathered vCPUs get next to nothing done on such a table. So once more of them have kept
-//! waiting for it than one node has cores, their harts are lent for as long as the table is in use. The kernel stays on one node,
-//! so neither a stall nor an exchange with the world is a reason to gather them.
-//!
+//! So are vCPUs behind slow links, if they wait so much that one node's cores would do. Gathered, they at least need no votes.
 //! When no lines have been fetched for a while, or one node might hold the table, [`Steering`](crate::Steering) decides.
 
 use spanvm_units::GuestTime;
@@ -21,23 +17,23 @@ const INSTRUCTIONS_PER_LOST_CHUNK: u64 = 50_000;
 const INSTRUCTIONS_PER_VOTE: u64 = 1_000;
 /// A shorter fight costs less than two moves.
 const FIGHT_BEFORE_GATHERING: u64 = SECOND / 2;
+/// Chunks take so long to warm up behind slow links.
+const WAIT_BEFORE_GATHERING: u64 = 3 * SECOND;
 const SHORTEST_STAY: u64 = 2 * SECOND;
 const LONGEST_STAY: u64 = 32 * SECOND;
 /// A fight is not the next in a row if chunks have run for this long since the last.
 const PEACE: u64 = 5 * SECOND;
+/// Behind slow links a move costs seconds, so stays and peace are so many times as long.
+const SLOW_LINK_TIMES: u64 = 4;
 /// A vCPU that its waits have put so far behind stands still, whatever it waits for.
 const LONGEST_STALL: u64 = 4 * SECOND / 5;
 const QUIET: u64 = 5 * SECOND;
-/// A cold cache, after a move or a loss, does not last so long.
-const CROWDED_BEFORE_LENDING: u64 = 6 * SECOND;
 
 /// What the vCPUs should do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Course {
     /// Stay spread, and run chunks.
     Spread,
-    /// The same, but for their kernel, which stays on one node.
-    Lend,
     /// Stay on one node.
     Gather,
 }
@@ -51,9 +47,8 @@ pub struct FarSteering {
     since: u64,
     window: Tally,
     fought_for: u64,
+    waited_for: u64,
     quiet_for: u64,
-    /// For how long many vCPUs have used such a table behind slow links, less the time that they have not.
-    crowded_for: u64,
     stay: u64,
 }
 
@@ -65,9 +60,9 @@ impl FarSteering {
         if self.window.elapsed >= WINDOW_TICKS || self.course.is_none() || must_stay_gathered {
             let window = std::mem::take(&mut self.window);
             let course =
-                self.choose(&window).filter(|&course| course != Course::Spread || !must_stay_gathered);
+                self.choose(&window).filter(|&course| course == Course::Gather || !must_stay_gathered);
             if course != self.course {
-                (self.course, self.since, self.fought_for, self.quiet_for) = (course, self.now, 0, 0);
+                *self = Self { course, now: self.now, since: self.now, stay: self.stay, ..Self::default() };
             }
         }
         self.course
@@ -92,26 +87,24 @@ impl FarSteering {
             || window.instructions < window.voted_chunks.saturating_mul(INSTRUCTIONS_PER_VOTE);
         (self.fought_for, self.quiet_for) =
             (lasting(self.fought_for, fights), lasting(self.quiet_for, !has_table));
-        self.crowded_for = match window.outgrows_one_node() && window.is_link_slow && window.lacks_cores() {
-            _ if window.is_repairing => 0,
-            true => self.crowded_for.saturating_add(window.elapsed).min(2 * CROWDED_BEFORE_LENDING),
-            false => self.crowded_for.saturating_sub(window.elapsed),
+        self.waited_for = match window.is_link_slow && window.only_waits_for_lines() {
+            true => self.waited_for.saturating_add(window.elapsed),
+            false => self.waited_for.saturating_sub(window.elapsed),
         };
-        let has_stalled = window.longest_fight >= LONGEST_FIGHT || window.longest_stall >= LONGEST_STALL;
-        let is_stuck =
-            self.fought_for >= FIGHT_BEFORE_GATHERING || has_stalled && self.course == Some(Course::Spread);
+        let is_stuck = self.fought_for >= FIGHT_BEFORE_GATHERING
+            || self.waited_for >= WAIT_BEFORE_GATHERING
+            || window.longest_fight >= LONGEST_FIGHT
+            || window.longest_stall >= LONGEST_STALL;
         match self.course {
             Some(Course::Gather) if self.now - self.since < self.stay && window.offer.is_some() => {
                 self.course
             }
-            Some(Course::Spread | Course::Lend) if is_stuck && window.offer.is_some() => {
-                let is_in_a_row = self.now - self.since < PEACE;
-                self.stay = (2 * self.stay * u64::from(is_in_a_row)).clamp(SHORTEST_STAY, LONGEST_STAY);
+            Some(Course::Spread) if is_stuck && window.offer.is_some() => {
+                let times = if window.is_link_slow { SLOW_LINK_TIMES } else { 1 };
+                let is_in_a_row = self.now - self.since < times * PEACE;
+                self.stay = (2 * self.stay * u64::from(is_in_a_row))
+                    .clamp(times * SHORTEST_STAY, times * LONGEST_STAY);
                 Some(Course::Gather)
-            }
-            Some(Course::Lend) if self.quiet_for < QUIET => self.course,
-            _ if window.outgrows_one_node() && self.crowded_for >= CROWDED_BEFORE_LENDING => {
-                Some(Course::Lend)
             }
             _ if has_table => Some(Course::Spread),
             Some(Course::Spread) if self.quiet_for < QUIET => self.course,

@@ -91,11 +91,8 @@ impl Placer {
     pub(crate) fn enter_view(&mut self, now: GuestTime, offer: Option<Offer>, switches: Switches) {
         let Tallies { running, staging, last, steering, far, stalls, fill, .. } = self.tallies.get_mut();
         let lesson = steering.lesson().or(staging.tally.lesson).or(running.lesson);
-        let rented_pages = if matches!(far.course(), Some(Course::Spread | Course::Lend)) {
-            last.rented_pages
-        } else {
-            running.rented_pages
-        };
+        let rented_pages =
+            if far.course() == Some(Course::Spread) { last.rented_pages } else { running.rented_pages };
         let tallies = Tallies {
             running: Tally { lesson, is_busy_with_lines: rented_pages > 0, rented_pages, ..Tally::default() },
             stalls: stalls.for_next_view(),
@@ -201,7 +198,6 @@ impl Placer {
             return tally;
         }
         let course = fills.then_some(Course::Spread).or(course);
-        let kernel_node = next.or(*lender).or(self.devices);
         if self.switches.shuffles {
             grouping.shuffle(tally.elapsed);
         } else if grouping.handle_epoch(
@@ -213,7 +209,7 @@ impl Placer {
             steering.handle_new_group();
         }
         *next = match course {
-            Some(Course::Spread | Course::Lend) => None,
+            Some(Course::Spread) => None,
             Some(Course::Gather) => next.or(noted.offer.map(|offer| offer.node)),
             None => steering.steer(noted),
         };
@@ -222,10 +218,10 @@ impl Placer {
         }
         // A lender takes a while to time its own link.
         let is_link_slow = tally.is_link_slow || lender.is_some() && noted.is_link_slow;
-        let has_slow_table = course == Some(Course::Lend) || is_link_slow && course == Some(Course::Spread);
+        let has_slow_table = is_link_slow && course == Some(Course::Spread);
         let lends = self.switches.lending.applies(&tally, next.is_some(), has_slow_table);
-        *lender = next.or(kernel_node).filter(|_| lends);
-        Tally { is_busy_with_lines: tally.is_busy_with_lines || course == Some(Course::Lend), ..tally }
+        *lender = next.or(*lender).or(self.devices).filter(|_| lends);
+        tally
     }
 
     fn acceptable(&self, offer: Option<Offer>, is_repairing: bool) -> Option<Offer> {

@@ -70,6 +70,8 @@ pub struct Policy {
     has_booted: AtomicBool,
     /// Whether the vCPUs are spread, or are about to be, since their booting kernel fills memory.
     is_filling: AtomicBool,
+    /// Whether programs use a table that [outgrows](Tally::outgrows_one_node) every node.
+    is_outgrown: AtomicBool,
     devices_share: Mutex<WriteShare>,
 }
 
@@ -203,6 +205,10 @@ impl Policy {
         self.has_booted.fetch_or(tally.has_booted, Relaxed);
         self.is_filling.store(self.placer.is_filling(), Relaxed);
         self.grains.has_programs.store(tally.has_booted, Relaxed);
+        self.is_outgrown.store(tally.outgrows_one_node(), Relaxed);
+        if tally.outgrows_one_node() && self.grains.is_gathered && self.working_set.is_link_slow() {
+            self.grains.renting.join();
+        }
         if tally.is_busy_with_lines {
             self.grains.on_call_for_chunks();
         }
@@ -385,13 +391,8 @@ impl Policy {
         let (retired, repeats) = history.misses_at;
         history.misses_at = (cpu.retired, if retired == cpu.retired { repeats.saturating_add(1) } else { 1 });
         if cpu.is_user && miss.line.is_some() {
-            let has_lines = !(situation.is_gathered && self.working_set.is_link_slow());
-            self.grains.on_page_miss(
-                page,
-                cpu.retired.wrapping_sub(retired),
-                self.is_contested(page),
-                has_lines,
-            );
+            let instructions = cpu.retired.wrapping_sub(retired);
+            self.grains.on_page_miss(page, instructions, self.is_contested(page), self.has_lines(cpu));
         }
         if !self.grains.renting.is_on() && self.grains.was_lost(page) {
             let last = std::mem::replace(&mut history.refetched_at, cpu.retired);
@@ -401,11 +402,11 @@ impl Policy {
             self.grains.splits.handle_miss(page, situation.now, situation.vcpus, history.was_spinning);
         }
         let is_better_whole = history.is_boosted(cpu) || !situation.is_gathered && self.hot_pages.has(page);
-        // Only pages are pinned, and served in turn. And on a slow link a line takes as long as its page.
+        // Only pages are pinned, and served in turn.
         let may_rent = history.misses_at.1 <= MOST_LINE_MISSES
             && if self.grains.is_split(page) { !situation.is_gathered } else { !is_better_whole }
             && !history.timesheet.is_stalled()
-            && !self.working_set.is_link_slow();
+            && self.has_lines(cpu);
         if self.grains.are_far() {
             if miss.line.is_some() && self.is_far(page) {
                 return Advice::Chunk;
@@ -443,6 +444,12 @@ impl Policy {
             && !situation.is_gathered
             && is_remote;
         if delegates { Advice::Delegate(access) } else { Advice::FetchPage(access) }
+    }
+
+    /// Behind a slow link a line takes as long as its page. So gathered vCPUs fetch pages there, unless they run a program whose
+    /// table the cache could never hold. Only lines can be fetched by the hundred.
+    fn has_lines(&self, cpu: Cpu) -> bool {
+        !self.working_set.is_link_slow() || cpu.is_user && self.is_outgrown.load(Relaxed)
     }
 
     /// Whether a booting kernel's write to another node's page should run at its home, as one to a [counter](crate::filler).

@@ -141,7 +141,7 @@ impl Renting {
         self.is_on() && self.evidence.lock().is_busy
     }
 
-    /// Another node is, so this one must not take the pages that they share.
+    /// Rents for a while, whatever this node finds: another is busy on pages that they share, or their table is known to be too large.
     pub fn join(&self) {
         let evidence = &mut *self.evidence.lock();
         evidence.joined_until = evidence.looked_at + JOINED_FOR;

@@ -291,7 +291,7 @@ impl Tally {
     }
 
     /// Whether vCPUs fetch lines, and one node could do all that they get done. That node may have a larger cache.
-    fn only_waits_for_lines(&self) -> bool {
+    pub(crate) fn only_waits_for_lines(&self) -> bool {
         self.relies_on_lines && self.running < self.one_node()
     }
 
@@ -306,7 +306,7 @@ impl Tally {
     }
 
     /// Whether more vCPUs have work than one node has cores.
-    pub(crate) fn lacks_cores(&self) -> bool {
+    fn lacks_cores(&self) -> bool {
         self.active - self.active / 5 > self.one_node()
     }
 }

@@ -94,3 +94,14 @@ fn threads_that_vote_all_the_time_are_gathered_too() {
 fn no_table_spreads_vcpus_that_must_stay_gathered() {
     assert_eq!(FarSteering::default().handle_tally(busy(), true), None);
 }
+
+#[test]
+fn behind_slow_links_they_are_gathered_if_one_nodes_cores_would_do() {
+    let change = |is_link_slow, cores: u64| {
+        let tally = Tally { is_link_slow, relies_on_lines: true, running: cores * WINDOW_TICKS, ..busy() };
+        let mut steering = FarSteering::default();
+        assert_eq!(next_change(&mut steering, tally), Some((1, SPREAD)));
+        next_change(&mut steering, tally)
+    };
+    assert_eq!([change(true, 2), change(true, 4), change(false, 2)], [Some((30, GATHER)), None, None]);
+}

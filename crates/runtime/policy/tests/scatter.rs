@@ -1,7 +1,11 @@
 //! How soon a node with chunks turns to lines.
 
-use spanvm_policy::{Grains, LineUse, Policy, Tally};
-use spanvm_units::PageNumber;
+use std::time::Duration;
+
+use spanvm_policy::{
+    Advice, Arrangement, Cpu, Grains, Hint, History, LineUse, Miss, Offer, Policy, Situation, Tally,
+};
+use spanvm_units::{Access, Epoch, GuestTime, NodeId, PageNumber, Words};
 
 const CACHE_PAGES: u32 = 8192;
 
@@ -11,7 +15,7 @@ fn misses_before_renting(instructions: u64, was_taken: bool, page_of: impl Fn(u3
     policy.grains = Grains::new(LineUse::Chunks, 1 << 22, 1 << 16, CACHE_PAGES as usize);
     policy.on_tally(&Tally { has_booted: true, ..Tally::default() });
     (1..=10_000).find(|&miss| {
-        policy.grains.on_page_miss(PageNumber(page_of(miss)), instructions, was_taken);
+        policy.grains.on_page_miss(PageNumber(page_of(miss)), instructions, was_taken, true);
         policy.grains.are_far()
     })
 }
@@ -36,4 +40,40 @@ fn a_table_that_may_fit_a_sweep_and_rare_misses_do_not() {
 fn a_fight_for_several_pages_starts_it_and_one_for_a_lock_does_not() {
     assert_eq!(misses_before_renting(500, true, at_random_among(10)), Some(256));
     assert_eq!(misses_before_renting(500, true, at_random_among(2)), None);
+}
+
+/// Whether a program, and whether its kernel, then gets a line, on a node that has gathered the vCPUs behind a slow link.
+fn lines_behind_a_slow_link(table_pages: u32) -> [bool; 2] {
+    let mut policy = Policy::default();
+    policy.grains = Grains::new(LineUse::Chunks, 1 << 22, 1 << 16, CACHE_PAGES as usize);
+    let node = NodeId(1);
+    policy.on_move(Duration::ZERO, false, &Arrangement { gathered_on: Some(node), ..Arrangement::default() });
+    policy.working_set.on_hint(Duration::ZERO, NodeId(2), Hint::WorkingSet(Vec::new()), true, false);
+    let offer = Some(Offer { cores: 3, room_pages: 4 * u64::from(CACHE_PAGES), node });
+    let tally = Tally { has_booted: true, offer, ..Tally::default() };
+    policy.on_tally(&tally);
+    let mut history = History::default();
+    let mut gets_line = |miss: u32, is_user| {
+        let page = PageNumber(at_random_among(table_pages)(miss));
+        let cpu = Cpu { retired: 500 * u64::from(miss), is_user, ..Cpu::default() };
+        let line = Some((page.line_at(64), Words(1)));
+        let miss = Miss { page, access: Access::Write, is_load: false, line, cpu };
+        let situation = Situation {
+            epoch: Epoch(1),
+            now: GuestTime(0),
+            vcpus: 20,
+            is_gathered: true,
+            write_limit_pages: None,
+        };
+        matches!(policy.on_miss(&mut history, miss, true, situation), Advice::FetchLine(..))
+    };
+    assert!(!(1..=1000).any(|miss| gets_line(miss, true)));
+    policy.on_tally(&Tally { scattered_pages: policy.grains.scattered_pages(), ..tally });
+    [gets_line(1001, true), gets_line(1002, false)]
+}
+
+#[test]
+fn behind_a_slow_link_only_a_program_whose_table_outgrows_the_node_gets_lines() {
+    assert_eq!(lines_behind_a_slow_link(6 * CACHE_PAGES), [false, false]);
+    assert_eq!(lines_behind_a_slow_link(12 * CACHE_PAGES), [true, false]);
 }
