@@ -205,8 +205,11 @@ impl Policy {
         self.has_booted.fetch_or(tally.has_booted, Relaxed);
         self.is_filling.store(self.placer.is_filling(), Relaxed);
         self.grains.has_programs.store(tally.has_booted, Relaxed);
-        self.is_outgrown.store(tally.outgrows_one_node(), Relaxed);
-        if tally.outgrows_one_node() && self.grains.is_gathered && self.working_set.is_link_slow() {
+        // A large node needs many seconds of misses to see that, so it stands while the table is in use.
+        let was_outgrown = self.is_outgrown.load(Relaxed);
+        let needs_lines = tally.outgrows_one_node() || was_outgrown && tally.scattered_pages > 0;
+        self.is_outgrown.store(needs_lines || was_outgrown && tally.relies_on_lines, Relaxed);
+        if needs_lines && self.grains.is_gathered && self.working_set.is_link_slow() {
             self.grains.renting.join();
         }
         if tally.is_busy_with_lines {

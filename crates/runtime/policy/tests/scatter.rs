@@ -69,6 +69,7 @@ fn lines_behind_a_slow_link(table_pages: u32) -> [bool; 2] {
     };
     assert!(!(1..=1000).any(|miss| gets_line(miss, true)));
     policy.on_tally(&Tally { scattered_pages: policy.grains.scattered_pages(), ..tally });
+    policy.on_tally(&Tally { relies_on_lines: policy.grains.renting.is_on(), ..tally });
     [gets_line(1001, true), gets_line(1002, false)]
 }
 
