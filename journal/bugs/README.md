@@ -1,6 +1,6 @@
 # Bugs
 
-Each account says how the bug showed, its cause, its fix, its test and what the fix cost. The open ones are the [known issues](../../docs/known-issues.md).
+Read [the causes that recur](causes.md) first. Each account says how the bug showed, its cause, its fix, its test and what the fix cost. The open ones are the [known issues](../../docs/known-issues.md).
 
 These are seconds of `idba_ud` on H. pylori, on ten nodes, in alternate runs of `648de4d` and of four stages of the fixes. Every run's contigs passed the benchmark's check. Only the cells of one row can be compared.
 
