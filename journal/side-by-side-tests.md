@@ -53,3 +53,19 @@ That script has little room on any build. Eight ran side by side, on four cores 
 | The same, without drafts | 3.4, 3.9, 3.9, 4.0, 4.3, 4.3 |
 
 So no regression shows, and it will fail now and then until a loss on slow links costs less.
+
+## Why another order does not reach 20 minutes
+
+This is arithmetic on the first whole run, and no run of its own. After `gigabytes`, eight lanes had 28:08, or 13,500 lane-seconds. `verify` took 3,300 of those, the acceptance tests about 1,800,
+and the other wide stages about 1,000. The scripts filled all lanes for the last 15 minutes, and end with 312 short ones, longest first, so there is no tail. The lanes were thus nearly always full.
+
+| Change | Would save | |
+|---|---|---|
+| Fill the one lane that stands empty while `planted` waits for two | 30 s | It would run beside the two scenarios that need a quiet host. |
+| Lint beside `gigabytes`, and not in the builds | Under 30 s | It adds a compiler's writes to the one stage that is bound by the disk. |
+| Three sharers to a lane | 1 minute | Refused above. |
+| Four cores for each run of `verify` | 2 minutes | Its limits were never tried so. |
+| Two of the 252 timed scripts to a lane | 6 minutes | They judge waits of 5 s, and some have under a second to spare. |
+
+None was taken. All of them together would give about 25 minutes, and each makes some test likelier to fail. What is left is more cores, or fewer tests: most scripts spend their time in
+real timeouts, which the client's model and the simulator could run on a made-up clock. `tests/run` now prints for how long its lanes stood empty, so the next whole run can check this count.

@@ -35,6 +35,9 @@ class Lane:
     cores: list[int]
     most_sharers: int
     tests: list[Test] = field(default_factory=list)
+    # For how long it has had no test, and since when it has none.
+    idle_s: float = 0
+    emptied_s: float = field(default_factory=time.monotonic)
 
     def has_room_to_share(self) -> bool:
         return len(self.tests) < self.most_sharers and all(test.shares for test in self.tests)
@@ -105,6 +108,9 @@ class Run:
                 pid, status, usage = os.wait4(-1, 0)
                 running[pid].process.returncode = os.waitstatus_to_exitcode(status)
                 self.finish(running.pop(pid), usage.ru_utime + usage.ru_stime)
+        if len(lanes) > 1:
+            idle_s = statistics.mean(lane.idle_s + time.monotonic() - lane.emptied_s for lane in lanes)
+            print(f"A lane stood empty for {idle_s:.0f} s on average, which is the most that another order could save.")
 
     def log_of(self, test: Test) -> Path:
         return self.logs / test.name.replace("/", ".")
@@ -112,6 +118,7 @@ class Run:
     def start(self, test: Test, lanes: list[Lane]) -> Started:
         cores = [core for lane in lanes for core in lane.cores]
         for lane in lanes:
+            lane.idle_s += 0 if lane.tests else time.monotonic() - lane.emptied_s
             lane.tests.append(test)
         with self.log_of(test).open("w") as log:
             command = ["taskset", "-c", ",".join(map(str, cores)), *test.command]
@@ -122,6 +129,7 @@ class Run:
         test, status, seconds = started.test, started.process.returncode, time.monotonic() - started.began_s
         for lane in started.lanes:
             lane.tests.remove(test)
+            lane.emptied_s = time.monotonic()
         stolen_share = (stolen_s(started.cores) - started.stolen_before_s) / seconds
         verdict = self.verdicts[test] = test.judge(status, stolen_share)
         self.seconds[test.name] = seconds
