@@ -86,11 +86,11 @@ pub(crate) enum Message<'a> {
     /// The sender has nothing more on this lane for the epoch that is being staged.
     Marker(Lane),
     /// The marker of the urgent lane, with what the sender's vCPUs did in the epoch.
-    Report(Report),
+    Report(Box<Report>),
     /// For a lane's aggregator: the sender has sent its markers, to these peers.
-    Marked(Lane, Vec<NodeId>, Option<Report>),
+    Marked(Lane, Vec<NodeId>, Option<Box<Report>>),
     /// From the aggregator: how many peers have marked the receiver, and the sum of all tallies.
-    MarkersDue(Lane, u32, Option<Report>),
+    MarkersDue(Lane, u32, Option<Box<Report>>),
     /// Without protection there is no log, so the node with the devices hears that the sender has staged.
     Staged,
     /// And says when all have.

@@ -9,6 +9,7 @@
 //! never pays enough for any page, while stacks, hot words and whatever is read in order soon do.
 //!
 //! With chunks only reading pays rent. A page that is written is bought when its home [calls it a vCPU's own](crate::Users).
+//! A page that [bounces](crate::bounces) is rented even while the node rents no other.
 //! A [quiet region](crate::regions) has paid for all of its pages.
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -18,10 +19,11 @@ use std::time::Duration;
 use spanvm_memory::sparse_table;
 use spanvm_units::{Access, GuestTime, LINE_BYTES, LineNumber, PAGE_BYTES, PageNumber};
 
+use crate::bounces::Bounces;
 use crate::regions::{Regions, adjust};
 use crate::scatter::Scatter;
 use crate::splitting::Splits;
-use crate::{Heuristic, Renting, Switches, Users};
+use crate::{Heuristic, Renting, Switches, Tally, Users};
 
 /// The price of a page, in lines.
 const PRICE: u16 = 12;
@@ -37,14 +39,16 @@ const PAGES_PER_FRAME: usize = 10;
 const MOST_WINDOW_FETCHES: usize = 1 << 18;
 const RENTS_PER_WINDOW_FETCH: usize = 8;
 
-/// What the node last knew of a page: nothing, that it lost it, that it lost it to another node while it rented, that it came unasked for, that it paid,
-/// or that its home has called it a vCPU's own.
+/// What the node last knew of a page: nothing, that it lost it, that a rival took it while chunks were allowed, or while the node rented,
+/// that it bounces, that it came unasked for, that it paid, or that its home has called it a vCPU's own.
 const UNKNOWN: u8 = 0;
 const LOST: u8 = 1;
-const CONTESTED: u8 = 2;
-const WHOLE: u8 = 3;
-const BOUGHT: u8 = 4;
-const OWN: u8 = 5;
+const TAKEN: u8 = 2;
+const CONTESTED: u8 = 3;
+const BOUNCING: u8 = 4;
+const WHOLE: u8 = 5;
+const BOUGHT: u8 = 6;
+const OWN: u8 = 7;
 const MOST_STRIKES: u8 = 6;
 /// A page that rivals have taken back so often is bought only by rent, or by its home's word.
 const STRUCK_OUT: u8 = 3;
@@ -109,6 +113,7 @@ pub struct Grains {
     strikes: Box<[AtomicU8]>,
     regions: Regions,
     scatter: Scatter,
+    bounces: Bounces,
     /// Who uses the far pages that this node is home to.
     pub users: Users,
     pub(crate) is_gathered: bool,
@@ -117,6 +122,7 @@ pub struct Grains {
     copies_quiet_regions: bool,
     window_fetches: u64,
     fetches: Fetches,
+    tallied_fetches: u64,
     /// Whether any page is rented.
     pub renting: Renting,
     /// The pages that are served by the line whatever that says, and that no rent buys.
@@ -147,10 +153,12 @@ impl Grains {
             has_programs: false.into(),
             copies_quiet_regions: false,
             regions: Regions::new(if usage.are_in_chunks() { ram_pages } else { 0 }),
-            scatter: Scatter::new(cache_pages),
+            scatter: Scatter::new(cache_pages, if usage.are_in_chunks() { count } else { 0 }),
+            bounces: Bounces::default(),
             users: if usage.are_in_chunks() { Users::new(count, ram_pages) } else { Users::default() },
             window_fetches: window_fetches as u64,
             fetches: Fetches::default(),
+            tallied_fetches: 0,
             renting: Renting::new(cache_pages),
             splits: Splits::default(),
         }
@@ -171,7 +179,7 @@ impl Grains {
 
     /// A page is needed whole, or is requested ahead of need. Says whether it is now bought.
     pub fn buy(&self, page: PageNumber) -> bool {
-        let stays_far = self.are_far() && self.strikes(page) >= STRUCK_OUT;
+        let stays_far = self.allows_far() && self.strikes(page) >= STRUCK_OUT;
         if !stays_far && !self.is_own(page) {
             self.set(page, BOUGHT);
         }
@@ -204,7 +212,7 @@ impl Grains {
 
     /// A page has come whole, whatever the advice was.
     pub fn on_grant(&self, page: PageNumber) {
-        let stays_far = self.are_far() && self.state(page) == CONTESTED;
+        let stays_far = self.are_far() && self.state(page) == CONTESTED || self.bounces(page);
         if self.state(page) < BOUGHT && !stays_far {
             self.set(page, WHOLE);
         }
@@ -216,9 +224,24 @@ impl Grains {
             self.regions.handle_rivals_recall(page);
         }
         if self.are_far() && self.state(page) >= BOUGHT {
-            entry(&self.strikes, page).inspect(|it| adjust(it, |strikes| MOST_STRIKES.min(strikes + 1)));
+            self.strike(page);
         }
-        self.set(page, if self.renting.is_on() { CONTESTED } else { LOST });
+        self.scatter.handle_recall(page);
+        let state = match () {
+            _ if self.renting.is_on() => CONTESTED,
+            _ if self.bounces(page) => BOUNCING,
+            _ if self.allows_far() => TAKEN,
+            _ => LOST,
+        };
+        self.set(page, state);
+    }
+
+    /// A program misses a page that a rival has taken.
+    pub fn on_bounce(&self, page: PageNumber, now: GuestTime) {
+        if self.allows_far() && !self.renting.is_on() && self.bounces.handle_miss(page, now) {
+            self.strike(page);
+            self.set(page, BOUNCING);
+        }
     }
 
     /// Another node has taken one of a page's lines. The whole page would have gone too, so its rent so far counts for nothing.
@@ -275,6 +298,11 @@ impl Grains {
         matches!(self.state(page), LOST | CONTESTED)
     }
 
+    /// Whether it has gone to a rival since.
+    pub(crate) fn was_taken(&self, page: PageNumber) -> bool {
+        matches!(self.state(page), TAKEN | CONTESTED)
+    }
+
     /// Runahead has found that a vCPU will miss some lines.
     pub fn on_finds(&self, lines: impl Iterator<Item = LineNumber>) {
         let pages = lines.step_by(FINDS_PER_PAYMENT.into()).map(|line| line.page());
@@ -299,6 +327,12 @@ impl Grains {
             .for_each(|&(line, access)| self.regions.handle_fetch(line, access));
     }
 
+    /// How many have been since this was last asked.
+    pub fn take_fetched_lines(&mut self) -> u64 {
+        let fetches = *self.fetches.0.get_mut();
+        fetches - std::mem::replace(&mut self.tallied_fetches, fetches)
+    }
+
     /// About how many pages those have lately come from.
     pub fn rented_pages(&self) -> u64 {
         self.regions.used_pages().max(self.scatter.vast_pages().unwrap_or(0)) as u64
@@ -317,8 +351,12 @@ impl Grains {
     /// Whether the pages that are rented are far, so that programs use them in chunks. Gathered vCPUs own their lines, since
     /// none is recalled, and they have no time to spare for commits.
     pub fn are_far(&self) -> bool {
-        self.usage == LineUse::EagerChunks
-            || self.may_use_chunks() && !self.is_gathered && self.renting.is_on()
+        self.usage == LineUse::EagerChunks || self.allows_far() && self.renting.is_on()
+    }
+
+    /// Whether any page may be, since it bounces.
+    pub fn allows_far(&self) -> bool {
+        self.usage == LineUse::EagerChunks || self.may_use_chunks() && !self.is_gathered
     }
 
     /// Whether this node fetches so many lines that the vCPUs should try chunks, or go on with them.
@@ -326,9 +364,10 @@ impl Grains {
         self.may_use_chunks() && (self.renting.is_busy() || self.scatter.vast_pages().is_some())
     }
 
-    /// Some node calls for chunks.
-    pub(crate) fn on_call_for_chunks(&self) {
-        if !self.is_gathered && self.may_use_chunks() {
+    /// All nodes' tally of an epoch is known. Spread nodes rent together.
+    pub(crate) fn on_tally(&self, tally: &Tally) {
+        let are_spread = !self.is_gathered && self.may_use_chunks();
+        if are_spread && !self.renting.ends_as_sparse(tally) && tally.is_busy_with_lines {
             self.renting.join();
         }
     }
@@ -389,11 +428,11 @@ impl Grains {
         let window = ((fetches / self.window_fetches) as u16) << RENT_BITS;
         let paid = rent + if (old ^ window) >> RENT_BITS == 0 { old - window } else { 0 };
         entry.store(if paid >= PRICE { 0 } else { window + paid }, Relaxed);
-        let strikes = if self.are_far() { self.strikes(page) } else { 0 };
+        let strikes = if self.allows_far() { self.strikes(page) } else { 0 };
         if paid >= PRICE
             && (fetches.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32).is_multiple_of(1 << (2 * strikes))
         {
-            self.set(page, if self.state(page) == CONTESTED { LOST } else { BOUGHT });
+            self.set(page, if matches!(self.state(page), CONTESTED | BOUNCING) { LOST } else { BOUGHT });
         }
         if paid >= PRICE && rent < PRICE {
             self.renting.on_purchase();
@@ -422,8 +461,17 @@ impl Grains {
     fn is_rented(&self, page: PageNumber) -> bool {
         match self.state(page) {
             BOUGHT | OWN => false,
-            _ => self.usage.is_eager() || self.renting.is_on() && !self.is_whole(page),
+            _ if self.renting.is_on() => self.usage.is_eager() || !self.is_whole(page),
+            _ => self.usage.is_eager() || self.bounces(page),
         }
+    }
+
+    fn bounces(&self, page: PageNumber) -> bool {
+        self.state(page) == BOUNCING && self.allows_far()
+    }
+
+    fn strike(&self, page: PageNumber) {
+        entry(&self.strikes, page).inspect(|it| adjust(it, |strikes| MOST_STRIKES.min(strikes + 1)));
     }
 
     /// Or else gathered vCPUs, whose pages nobody recalls, would soon have bought them all.

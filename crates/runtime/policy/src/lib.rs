@@ -11,6 +11,7 @@ mod background;
 mod backoff;
 mod boost;
 mod boot_steering;
+mod bounces;
 mod calls;
 pub mod compression;
 mod conflicts;

@@ -120,9 +120,11 @@ impl Placer {
 
     /// A chunk has been voted on. It commits, or is lost because of what another vCPU did.
     pub fn on_vote(&self, commits: bool) {
-        let running = &mut self.tallies.lock().running;
-        running.voted_chunks += 1;
-        running.lost_chunks += u64::from(!commits);
+        let Tallies { running, lately, .. } = &mut *self.tallies.lock();
+        for tally in [running, lately] {
+            tally.voted_chunks += 1;
+            tally.lost_chunks += u64::from(!commits);
+        }
     }
 
     /// A vCPU hands in what it did in its whole epoch.

@@ -104,6 +104,8 @@ pub struct History {
     line_misses_between: (u64, f32),
     /// The count of retired instructions at its last miss, and how often it has missed there.
     misses_at: (u64, u8),
+    /// The last page that its programs lacked, and the same count then.
+    program_miss: (PageNumber, u64),
     /// The same count when it last missed a page that had been lost.
     refetched_at: u64,
     /// Its last delegation did nothing, so it should fetch the page, to be sure of progress.
@@ -212,9 +214,7 @@ impl Policy {
         if needs_lines && self.grains.is_gathered && self.working_set.is_link_slow() {
             self.grains.renting.join();
         }
-        if tally.is_busy_with_lines {
-            self.grains.on_call_for_chunks();
-        }
+        self.grains.on_tally(tally);
     }
 
     /// Whether any vCPU is known to have run a program.
@@ -324,6 +324,7 @@ impl Policy {
         let between = match ending {
             Ending::Preempted => Between::Core,
             Ending::Missed(page) if self.is_contested(page) => Between::ContestedPage,
+            Ending::Homes if !self.grains.are_far() => Between::ContestedPage,
             Ending::Missed(_) | Ending::Homes => Between::Page,
             Ending::Device => Between::Device,
             Ending::Spinning | Ending::Other => Between::Other,
@@ -394,8 +395,7 @@ impl Policy {
         let (retired, repeats) = history.misses_at;
         history.misses_at = (cpu.retired, if retired == cpu.retired { repeats.saturating_add(1) } else { 1 });
         if cpu.is_user && miss.line.is_some() {
-            let instructions = cpu.retired.wrapping_sub(retired);
-            self.grains.on_page_miss(page, instructions, self.is_contested(page), self.has_lines(cpu));
+            self.on_program_miss(history, page, cpu, situation);
         }
         if !self.grains.renting.is_on() && self.grains.was_lost(page) {
             let last = std::mem::replace(&mut history.refetched_at, cpu.retired);
@@ -410,7 +410,7 @@ impl Policy {
             && if self.grains.is_split(page) { !situation.is_gathered } else { !is_better_whole }
             && !history.timesheet.is_stalled()
             && self.has_lines(cpu);
-        if self.grains.are_far() {
+        if self.grains.allows_far() {
             if miss.line.is_some() && self.is_far(page) {
                 return Advice::Chunk;
             }
@@ -420,10 +420,7 @@ impl Policy {
                 return Advice::FetchLine(line, words);
             }
         }
-        let access = match miss.is_load.then_some(cpu.pc).filter(|_| self.uses(Heuristic::WritePredictor)) {
-            Some(pc) => self.write_predictor.handle_load_miss(&mut history.recent_loads, page, pc),
-            None => miss.access,
-        };
+        let access = if miss.is_load { self.access_for_load(history, page, cpu) } else { miss.access };
         let is_starving = miss.is_load
             && self.heeds_seniority(situation.vcpus, situation.is_gathered)
             && self.is_contested(page)
@@ -453,6 +450,25 @@ impl Policy {
     /// table the cache could never hold. Only lines can be fetched by the hundred.
     fn has_lines(&self, cpu: Cpu) -> bool {
         !self.working_set.is_link_slow() || cpu.is_user && self.is_outgrown.load(Relaxed)
+    }
+
+    /// A program lacks a page of data, in a chunk or not.
+    pub fn on_program_miss(&self, history: &mut History, page: PageNumber, cpu: Cpu, situation: Situation) {
+        let (last_page, retired) = std::mem::replace(&mut history.program_miss, (page, cpu.retired));
+        // A buffer that is handed over is best had whole. A page that is all that a thread misses is time-sliced.
+        let was_taken = self.grains.was_taken(page) && page.0.abs_diff(last_page.0) > 1;
+        self.grains.on_page_miss(page, cpu.retired.saturating_sub(retired), was_taken, self.has_lines(cpu));
+        if was_taken && !history.was_spinning && self.uses(Heuristic::Bounces) {
+            self.grains.on_bounce(page, situation.now);
+        }
+    }
+
+    /// What to request for a load that has missed a page.
+    pub fn access_for_load(&self, history: &mut History, page: PageNumber, cpu: Cpu) -> Access {
+        match self.uses(Heuristic::WritePredictor) {
+            true => self.write_predictor.handle_load_miss(&mut history.recent_loads, page, cpu.pc),
+            false => Access::Read,
+        }
     }
 
     /// Whether a booting kernel's write to another node's page should run at its home, as one to a [counter](crate::filler).

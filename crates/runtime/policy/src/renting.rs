@@ -2,7 +2,7 @@
 //!
 //! It starts to when its cache *thrashes*, which is when vCPUs keep waiting for ever different pages that it has lost. It stops when few
 //! lines are fetched, when they mostly just buy their pages, or when they keep coming from so few pages that the cache might hold them all. If that proves wrong,
-//! it asks for four times the evidence the next time.
+//! it asks for four times the evidence the next time. Spread nodes also stop, all together, when their programs use lines *sparsely*.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use spanvm_sync::Mutex;
-use spanvm_units::{Access, LineNumber, PageNumber};
+use spanvm_units::{Access, GuestTime, LineNumber, PageNumber};
+
+use crate::Tally;
 
 /// A cache thrashes if vCPUs run fewer instructions than this between such waits, over a *round* of half as many waits as it
 /// has pages, up to a limit. No one stretch counts for more than a few times that.
@@ -26,6 +28,9 @@ const RELAPSE: Duration = Duration::from_secs(8);
 /// Renting ends if a look finds fewer fetches than this since the last.
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 const LEAST_FETCHES: u64 = 256;
+/// Use is *sparse* if the guest runs so many instructions for each line, for so long, and half of the cache would hold their pages.
+const SPARSE_INSTRUCTIONS_PER_LINE: u64 = 8_000;
+const SPARSE_TICKS: u64 = GuestTime::TICKS_PER_SECOND / 4;
 /// With so many, the node is *busy*.
 const BUSY_FETCHES: u64 = 4096;
 /// The others then rent for longer than it takes to hear that again.
@@ -81,6 +86,7 @@ struct Evidence {
     is_busy: bool,
     joined_until: Duration,
     fetches_since_look: u64,
+    sparse_ticks: u64,
 }
 
 #[derive(Default)]
@@ -146,6 +152,22 @@ impl Renting {
         let evidence = &mut *self.evidence.lock();
         evidence.joined_until = evidence.looked_at + JOINED_FOR;
         self.is_on.store(true, Relaxed);
+    }
+
+    /// Takes all nodes' tally of an epoch in which the vCPUs were spread. Says whether that has ended renting.
+    pub(crate) fn ends_as_sparse(&self, tally: &Tally) -> bool {
+        let evidence = &mut *self.evidence.lock();
+        let is_sparse = tally.relies_on_lines
+            && tally.instructions / SPARSE_INSTRUCTIONS_PER_LINE > tally.fetched_lines
+            && tally.rented_pages < u64::from(self.cache_pages) / 2;
+        evidence.sparse_ticks =
+            if is_sparse { evidence.sparse_ticks.saturating_add(tally.elapsed) } else { 0 };
+        let ends = evidence.sparse_ticks >= SPARSE_TICKS;
+        if ends {
+            (evidence.round, evidence.sample, evidence.is_busy) = Default::default();
+            self.is_on.store(false, Relaxed);
+        }
+        ends
     }
 
     /// Starts to rent, at this time, since the vCPUs come from where that was needed.

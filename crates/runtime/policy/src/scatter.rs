@@ -2,14 +2,18 @@
 //!
 //! [Renting](crate::Renting) waits until the cache has filled and thrashed, which takes seconds here and hours on a server. But
 //! misses that come thick and fast, and each in another region, already show how large the table is. Pages that other nodes
-//! keep taking away show that it is shared. They may be few, since threads that fight for a table's locks seldom get to the table.
+//! keep taking away, all over it, show that it is shared. A fight for only a few is left to [bounces](crate::bounces).
 
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
+use spanvm_memory::sparse_table;
 use spanvm_sync::Mutex;
 use spanvm_units::PageNumber;
 
+use crate::grain::entry;
 use crate::regions::REGION_PAGES;
 
 const ROUND_MISSES: usize = 256;
@@ -18,8 +22,12 @@ const DENSE_INSTRUCTIONS: u64 = 100_000;
 const LONGEST_STRETCH_INSTRUCTIONS: u64 = 4 * DENSE_INSTRUCTIONS;
 /// It is *scattered* if it has no more misses than this for each region.
 const MOST_MISSES_PER_REGION: usize = 4;
-/// It is a *fight* if half of its misses are of pages that were taken, and those are so many. One lock is better delegated to.
-const LEAST_TAKEN_PAGES: usize = 4;
+/// It is a *fight* if half of its misses are of pages that were taken, and those are so many.
+const LEAST_TAKEN_PAGES: usize = 32;
+/// It must be denser too. Threads that miss less often lose less to whole pages than to lines.
+const FIGHT_INSTRUCTIONS: u64 = 20_000;
+/// And rivals must meanwhile take so many of the pages that programs have missed. A thread that has only changed its node loses none.
+const LEAST_LOSSES: usize = ROUND_MISSES / 4;
 /// A table is *vast* if it is so many times as large as the cache, which may hold it compressed.
 const VAST_CACHES: usize = 4;
 /// It is forgotten if no round ends in so long.
@@ -30,6 +38,9 @@ const LAPSE: Duration = Duration::from_millis(500);
 pub(crate) struct Scatter {
     cache_pages: usize,
     evidence: Mutex<Evidence>,
+    /// For each page, whether a program has missed it since a rival last took it. And how many such have been taken in this round.
+    missed: Box<[AtomicBool]>,
+    losses: AtomicUsize,
 }
 
 #[derive(Default)]
@@ -51,14 +62,24 @@ struct Round {
 }
 
 impl Scatter {
-    pub fn new(cache_pages: usize) -> Self {
-        Self { cache_pages, ..Self::default() }
+    /// It remembers so many pages.
+    pub fn new(cache_pages: usize, pages: usize) -> Self {
+        Self { cache_pages, missed: sparse_table(pages), ..Self::default() }
+    }
+
+    /// A rival takes a page.
+    pub fn handle_recall(&self, page: PageNumber) {
+        if entry(&self.missed, page).is_some_and(|missed| missed.load(Relaxed) && missed.swap(false, Relaxed))
+        {
+            self.losses.fetch_add(1, Relaxed);
+        }
     }
 
     /// A program misses a page, so many instructions after its vCPU last did. Another node may have taken it.
     /// Says whether it has become clear that the table is vast, or is fought for.
     pub fn handle_miss(&self, page: PageNumber, instructions: u64, was_taken: bool) -> bool {
         let Evidence { round, regions, now, lapses_at } = &mut *self.evidence.lock();
+        entry(&self.missed, page).inspect(|missed| missed.store(true, Relaxed));
         round.misses += 1;
         round.instructions += instructions.min(LONGEST_STRETCH_INSTRUCTIONS);
         round.regions.insert(page.index() / REGION_PAGES);
@@ -75,8 +96,11 @@ impl Scatter {
         } else {
             *regions = FxHashSet::default();
         }
-        let is_fight = round.taken_misses >= ROUND_MISSES / 2 && round.taken_pages.len() >= LEAST_TAKEN_PAGES;
-        self.is_vast(regions) || is_dense && is_fight
+        let is_fight = self.losses.swap(0, Relaxed) >= LEAST_LOSSES
+            && round.taken_misses >= ROUND_MISSES / 2
+            && round.taken_pages.len() >= LEAST_TAKEN_PAGES
+            && round.instructions < FIGHT_INSTRUCTIONS * ROUND_MISSES as u64;
+        self.is_vast(regions) || is_fight
     }
 
     /// How many pages the table has at least, if it is vast.

@@ -59,6 +59,9 @@ const LONG_LULL: u64 = 3000 * MILLISECOND;
 const HUB_COMPRESSION: u64 = 3;
 /// Its cache takes far longer to fill again than a trial lasts. So chunks must be so many times as fast as it.
 const MARGIN_OVER_HUB: u64 = 2;
+/// Chunks *keep losing* if a window has lost so many, and has committed fewer instructions than this for each.
+const LEAST_LOST_CHUNKS: u64 = 16;
+const INSTRUCTIONS_PER_LOST_CHUNK: u64 = 200_000;
 /// The speed to beat is the best lately, so that a passing stall does not flatter a trial. It fades over this long.
 const MEMORY: u64 = 4000 * MILLISECOND;
 
@@ -111,6 +114,8 @@ pub struct Tally {
     pub scattered_pages: u64,
     /// Whether some node only reads most of those.
     pub is_table_only_read: bool,
+    /// How many lines were fetched.
+    pub fetched_lines: u64,
     /// How many chunks were undone because of what other vCPUs did.
     pub lost_chunks: u64,
     /// How many were voted on, lost or not.
@@ -226,6 +231,7 @@ impl Tally {
         self.rented_pages = self.rented_pages.max(other.rented_pages);
         self.scattered_pages = self.scattered_pages.max(other.scattered_pages);
         self.is_table_only_read |= other.is_table_only_read;
+        self.fetched_lines = self.fetched_lines.saturating_add(other.fetched_lines);
         self.lost_chunks = self.lost_chunks.saturating_add(other.lost_chunks);
         self.voted_chunks = self.voted_chunks.saturating_add(other.voted_chunks);
         self.filled_pages = self.filled_pages.saturating_add(other.filled_pages);
@@ -285,9 +291,16 @@ impl Tally {
 
     /// Whether vCPUs lose much to each other, and one node could do most of what they get done.
     fn is_thrashing(&self) -> bool {
-        self.fighting >= self.active / 3
+        let fights_for_pages = self.fighting >= self.active / 3
             && self.fighting > self.elapsed / 4
-            && self.running / 2 < self.one_node()
+            && self.running / 2 < self.one_node();
+        fights_for_pages || self.keeps_losing_chunks()
+    }
+
+    /// Whether threads share so much that their chunks keep undoing each other. Most of their time on a core is then wasted.
+    fn keeps_losing_chunks(&self) -> bool {
+        self.lost_chunks >= LEAST_LOST_CHUNKS
+            && self.instructions / INSTRUCTIONS_PER_LOST_CHUNK < self.lost_chunks
     }
 
     /// Whether vCPUs fetch lines, and one node could do all that they get done. That node may have a larger cache.
@@ -481,6 +494,7 @@ impl Steering {
         let is_hopeless = took >= patience * SHORTEST_TRIAL
             && !is_warming_up
             && if is_gathered { window.fills_one_node() } else { window.is_hopeless(rival_speed) };
+        let is_hopeless = is_hopeless || window.keeps_losing_chunks() && window.speed() < rival_speed / 2;
         let leaves_hub = !is_gathered && window.has_hub && window.voted_chunks > 0;
         let margin = if leaves_hub { MARGIN_OVER_HUB } else { 1 };
         if window.speed() > rival_speed.saturating_mul(margin) || is_gathered && !window.lacks_cores() {

@@ -16,6 +16,9 @@ fn misses_before_renting(instructions: u64, was_taken: bool, page_of: impl Fn(u3
     policy.on_tally(&Tally { has_booted: true, ..Tally::default() });
     (1..=10_000).find(|&miss| {
         policy.grains.on_page_miss(PageNumber(page_of(miss)), instructions, was_taken, true);
+        if was_taken {
+            policy.grains.on_rivals_recall(PageNumber(page_of(miss)));
+        }
         policy.grains.are_far()
     })
 }
@@ -37,8 +40,10 @@ fn a_table_that_may_fit_a_sweep_and_rare_misses_do_not() {
 }
 
 #[test]
-fn a_fight_for_several_pages_starts_it_and_one_for_a_lock_does_not() {
-    assert_eq!(misses_before_renting(500, true, at_random_among(10)), Some(256));
+fn a_fight_for_a_table_starts_it_and_a_rare_one_or_one_for_a_few_pages_does_not() {
+    assert_eq!(misses_before_renting(500, true, at_random_among(100)), Some(256));
+    assert_eq!(misses_before_renting(50_000, true, at_random_among(100)), None);
+    assert_eq!(misses_before_renting(500, true, at_random_among(10)), None);
     assert_eq!(misses_before_renting(500, true, at_random_among(2)), None);
 }
 

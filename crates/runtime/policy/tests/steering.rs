@@ -176,3 +176,11 @@ fn chunks_must_be_twice_as_fast_as_a_hub() {
     };
     assert!(windows(150) > 2700 && windows(250) < 300);
 }
+
+#[test]
+fn threads_whose_chunks_keep_losing_are_gathered_however_busy_their_cores_are() {
+    let (steering, gathered) = (&mut Steering::default(), window(20, 3, 0, 300));
+    let losing = |lost_chunks, millions| Tally { lost_chunks, ..window(20, 15, 2, millions) };
+    assert_eq!(windows_gathered(steering, 100, losing(200, 1000), gathered), 0);
+    assert!(windows_gathered(steering, 100, losing(1000, 30), gathered) > 80);
+}

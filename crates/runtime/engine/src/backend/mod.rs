@@ -207,7 +207,7 @@ pub(crate) fn observe(vcpu: &Vcpu) -> Cpu {
     observe_hart(&vcpu.hart)
 }
 
-fn observe_hart(hart: &Hart) -> Cpu {
+pub(crate) fn observe_hart(hart: &Hart) -> Cpu {
     Cpu {
         id: hart.id(),
         pc: hart.pc,

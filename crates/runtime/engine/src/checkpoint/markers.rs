@@ -30,7 +30,7 @@ impl Markers {
     pub fn send(&mut self, node: &LocalNode, epochs: &mut Epochs, lane: Lane, report: Option<Report>) {
         if !node.has_sparse_markers() {
             note_report(node, report.clone());
-            let marker = || report.clone().map_or(Message::Marker(lane), Message::Report);
+            let marker = || report.clone().map(Box::new).map_or(Message::Marker(lane), Message::Report);
             return node.view.peers_of(node.id).for_each(|peer| node.send(peer, marker()));
         }
         let aggregator = aggregator_of(node, lane);
@@ -38,7 +38,7 @@ impl Markers {
         peers.iter().for_each(|&peer| node.send(peer, Message::Marker(lane)));
         match aggregator == node.id {
             true => self.aggregate(node, epochs, lane, &peers, report).expect("this node is the aggregator"),
-            false => node.send(aggregator, Message::Marked(lane, peers, report)),
+            false => node.send(aggregator, Message::Marked(lane, peers, report.map(Box::new))),
         }
     }
 
@@ -65,9 +65,9 @@ impl Markers {
         let census = std::mem::take(census);
         let (due, sum) =
             (|node| census.due.get(&node).copied().unwrap_or(0), has_reports.then_some(census.report));
-        node.view
-            .peers_of(node.id)
-            .for_each(|peer| node.send(peer, Message::MarkersDue(lane, due(peer), sum.clone())));
+        node.view.peers_of(node.id).for_each(|peer| {
+            node.send(peer, Message::MarkersDue(lane, due(peer), sum.clone().map(Box::new)))
+        });
         expect(node, epochs, lane, due(node.id), sum)
     }
 }

@@ -17,7 +17,7 @@ use spanvm_units::{Access, GuestTime, LineNumber, PageNumber, Rights, Words};
 use super::chunk::Chunks;
 use super::prefetch::is_rented;
 use super::{Dispatcher, prefetch};
-use crate::backend::{Backend, Executor};
+use crate::backend::{Backend, Executor, observe_hart};
 use crate::chunker::{Chunk, Chunker, NearUndo, Peeked, SIZABLE_INSTRUCTIONS, Sequel, Stage};
 use crate::vcpus::VcpuState;
 
@@ -193,6 +193,10 @@ impl Run<'_> {
                 self.handle_far_miss(line, access)
             }
             _ if self.chunk.is_hurried => Some(self.leave_to_hart()),
+            Some(_) if access == Access::Read && !self.bus.guest.node.policy.grains.are_far() => {
+                let (policy, cpu) = (&self.bus.guest.node.policy, observe_hart(&self.chunk.hart));
+                Some(Need::Page(page, policy.access_for_load(self.bus.history, page, cpu)))
+            }
             _ => Some(Need::Page(page, access)),
         }
     }
@@ -244,7 +248,11 @@ impl Run<'_> {
 
     /// The chunk has missed a line. Says whether to fetch only that.
     fn is_far(&mut self, line: LineNumber, access: Access) -> bool {
-        let node = &self.bus.guest.node;
+        let (guest, node) = (self.bus.guest, &self.bus.guest.node);
+        if !node.policy.grains.are_far() && !is_rented(guest, line.page()) {
+            let cpu = observe_hart(&self.chunk.hart);
+            node.policy.on_program_miss(self.bus.history, line.page(), cpu, guest.situation());
+        }
         match access {
             Access::Read => node.policy.grains.on_miss(line),
             Access::Write => _ = node.rents_to_write(line.page()),

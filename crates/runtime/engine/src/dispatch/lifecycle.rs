@@ -408,6 +408,7 @@ impl Dispatcher {
             is_table_only_read: self.node.policy.grains.are_mostly_read(),
             rented_pages: self.node.policy.grains.rented_pages().max(report.tally.rented_pages),
             scattered_pages: self.node.policy.grains.scattered_pages(),
+            fetched_lines: self.node.policy.grains.take_fetched_lines(),
             is_repairing,
             is_repair_awaited: self.devices.as_mut().is_some_and(Devices::awaits_repair),
             has_booted: self.node.policy.has_booted(),

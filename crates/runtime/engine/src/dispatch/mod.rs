@@ -146,9 +146,13 @@ impl Dispatcher {
             Message::Fence(sender, harts, fence) => self.handle_fence(sender, harts, &fence),
             Message::Fenced(sender) => self.acknowledge_fence(sender),
             Message::Marker(lane) => self.stage(Event::Marker(lane, None)),
-            Message::Report(report) => self.stage(Event::Marker(Lane::Urgent, Some(report))),
-            Message::Marked(lane, peers, report) => self.stage(Event::Marked(lane, &peers, report)),
-            Message::MarkersDue(lane, count, report) => self.stage(Event::MarkersDue(lane, count, report)),
+            Message::Report(report) => self.stage(Event::Marker(Lane::Urgent, Some(*report))),
+            Message::Marked(lane, peers, report) => {
+                self.stage(Event::Marked(lane, &peers, report.map(|it| *it)))
+            }
+            Message::MarkersDue(lane, count, report) => {
+                self.stage(Event::MarkersDue(lane, count, report.map(|it| *it)))
+            }
             Message::Move(to) => self.stage(Event::Move(from, to)),
             Message::Staged => self.stage(Event::PeerStaged),
             Message::Committed(epoch) if !node.is_protected() && epoch < node.epoch => {

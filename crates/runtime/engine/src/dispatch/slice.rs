@@ -366,7 +366,7 @@ impl GuestMemory for SliceMemory<'_> {
     }
 
     fn may_use_lines(&self, hart: &Hart) -> bool {
-        hart.may_be_tentative() || !self.guest.node.policy.grains.are_far()
+        hart.may_be_tentative() || !self.guest.node.policy.grains.allows_far()
     }
 
     fn handle_miss(&mut self, mut miss: Miss) -> Advice {

@@ -1,0 +1,77 @@
+//! Which pages are far while programs share little.
+
+use spanvm_policy::{Cpu, Grain, Grains, History, LineUse, Policy, Situation, Tally};
+use spanvm_units::{Epoch, GuestTime, PageNumber};
+
+const SECOND: u64 = GuestTime::TICKS_PER_SECOND;
+
+fn spread_node() -> Policy {
+    let mut policy = Policy::default();
+    policy.grains = Grains::new(LineUse::Chunks, 1 << 16, 1 << 16, 1 << 15);
+    policy.on_tally(&Tally { has_booted: true, ..Tally::default() });
+    policy
+}
+
+/// A thread misses these pages, one in so many ticks. A rival has taken each just before.
+fn fight(policy: &Policy, ticks: u64, pages: impl Iterator<Item = u32>) {
+    let history = &mut History::default();
+    for (number, page) in (0..).zip(pages.map(PageNumber)) {
+        let now = GuestTime(number * ticks);
+        let situation =
+            Situation { epoch: Epoch(1), now, vcpus: 2, is_gathered: false, write_limit_pages: None };
+        policy.on_recall(page, false);
+        policy.on_program_miss(history, page, Cpu { retired: number * 500, ..Cpu::default() }, situation);
+        policy.grains.on_grant(page);
+    }
+}
+
+fn far_pages(policy: &Policy) -> Vec<u32> {
+    (0..1 << 16).filter(|&page| policy.grains.of(PageNumber(page)) == Grain::Line).collect()
+}
+
+#[test]
+fn pages_that_bounce_turn_far_by_themselves_until_one_vcpu_alone_uses_them() {
+    let policy = spread_node();
+    fight(&policy, 100, (0..1000).map(|miss| 100 + miss % 3 * 100));
+    assert_eq!(far_pages(&policy), [100, 200, 300]);
+    policy.grains.on_own(PageNumber(200));
+    assert_eq!(far_pages(&policy), [100, 300]);
+}
+
+#[test]
+fn a_page_that_seldom_changes_hands_a_hot_page_and_a_buffer_stay_whole() {
+    let policy = spread_node();
+    fight(&policy, SECOND / 100, (0..100).map(|miss| 100 + miss % 3 * 100));
+    fight(&policy, 100, std::iter::repeat_n(500, 1000));
+    fight(&policy, 100, (0..5000).map(|miss| 1000 + miss % 512));
+    assert_eq!(far_pages(&policy), []);
+}
+
+#[test]
+fn a_thread_that_has_come_back_from_another_node_takes_its_pages_whole() {
+    let (policy, pages) = (spread_node(), (0..2000).map(|number| PageNumber(number * 37 % 2000)));
+    pages.clone().for_each(|page| policy.on_recall(page, false));
+    pages.for_each(|page| policy.grains.on_page_miss(page, 500, true, true));
+    assert_eq!(far_pages(&policy), []);
+}
+
+#[test]
+fn nodes_stop_renting_when_lines_are_used_sparsely_unless_their_pages_would_not_fit() {
+    let rents_after = |fetched_lines, rented_pages| {
+        let (policy, busy) =
+            (spread_node(), Tally { has_booted: true, is_busy_with_lines: true, ..Tally::default() });
+        policy.on_tally(&busy);
+        let (elapsed, instructions) = (SECOND, 1_000_000_000);
+        policy.on_tally(&Tally {
+            relies_on_lines: true,
+            elapsed,
+            instructions,
+            fetched_lines,
+            rented_pages,
+            ..busy
+        });
+        policy.grains.are_far()
+    };
+    assert!(!rents_after(50_000, 1000));
+    assert!(rents_after(500_000, 1000) && rents_after(50_000, 30_000));
+}
