@@ -15,6 +15,13 @@
 /* Every trap writes its thread's record, so two threads on different nodes must not have theirs in one page. */
 #define ARCH_MIN_TASKALIGN 4096
 
+/* Every tick reads the record of its thread's address space, which other processes must not write beside. */
+#define ARCH_MIN_MMSTRUCT_ALIGN 4096
+
+/* A thread that spins on a sleeping lock keeps taking the pages of the lock and of its owner, who then holds it many times as long. */
+#undef CONFIG_MUTEX_SPIN_ON_OWNER
+#undef CONFIG_RWSEM_SPIN_ON_OWNER
+
 /* Free memory is kept in blocks of up to 128 MiB. A boot takes a lock and adds to a global counter for each block. */
 #define CONFIG_ARCH_FORCE_MAX_ORDER 15
 
