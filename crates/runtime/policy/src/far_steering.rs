@@ -3,7 +3,7 @@
 //! They are spread, and run chunks, as soon as some node is busy with lines. They stay so while only one of them works, since a
 //! move would empty every cache. Threads that fight for locks undo chunk after chunk, and those that keep calling the kernel vote
 //! all the time. Both get less done than one node's cores would. So they are gathered, for twice as long each time in a row.
-//! So are vCPUs behind slow links, if they wait so much that one node's cores would do. Gathered, they at least need no votes.
+//! So are vCPUs behind slow links, if they wait so much that one node's cores would do, and for as long as those do. Gathered, they at least need no votes.
 //! When no lines have been fetched for a while, or one node might hold the table, [`Steering`](crate::Steering) decides.
 
 use spanvm_units::GuestTime;
@@ -88,17 +88,16 @@ impl FarSteering {
         (self.fought_for, self.quiet_for) =
             (lasting(self.fought_for, fights), lasting(self.quiet_for, !has_table));
         self.waited_for = match window.is_link_slow && window.only_waits_for_lines() {
-            true => self.waited_for.saturating_add(window.elapsed),
+            true => self.waited_for.saturating_add(window.elapsed).min(WAIT_BEFORE_GATHERING),
             false => self.waited_for.saturating_sub(window.elapsed),
         };
         let is_stuck = self.fought_for >= FIGHT_BEFORE_GATHERING
             || self.waited_for >= WAIT_BEFORE_GATHERING
             || window.longest_fight >= LONGEST_FIGHT
             || window.longest_stall >= LONGEST_STALL;
+        let must_stay = self.now - self.since < self.stay || self.waited_for > 0;
         match self.course {
-            Some(Course::Gather) if self.now - self.since < self.stay && window.offer.is_some() => {
-                self.course
-            }
+            Some(Course::Gather) if must_stay && window.offer.is_some() => self.course,
             Some(Course::Spread) if is_stuck && window.offer.is_some() => {
                 let times = if window.is_link_slow { SLOW_LINK_TIMES } else { 1 };
                 let is_in_a_row = self.now - self.since < times * PEACE;

@@ -405,10 +405,10 @@ impl Policy {
             self.grains.splits.handle_miss(page, situation.now, situation.vcpus, history.was_spinning);
         }
         let is_better_whole = history.is_boosted(cpu) || !situation.is_gathered && self.hot_pages.has(page);
-        // Only pages are pinned, and served in turn.
+        // Only pages are pinned, and served in turn. But behind a slow link pages would keep a stalled vCPU stalled.
         let may_rent = history.misses_at.1 <= MOST_LINE_MISSES
             && if self.grains.is_split(page) { !situation.is_gathered } else { !is_better_whole }
-            && !history.timesheet.is_stalled()
+            && (!history.timesheet.is_stalled() || self.working_set.is_link_slow())
             && self.has_lines(cpu);
         if self.grains.allows_far() {
             if miss.line.is_some() && self.is_far(page) {

@@ -105,3 +105,17 @@ fn behind_slow_links_they_are_gathered_if_one_nodes_cores_would_do() {
     };
     assert_eq!([change(true, 2), change(true, 4), change(false, 2)], [Some((30, GATHER)), None, None]);
 }
+
+#[test]
+fn and_they_stay_so_until_they_keep_its_cores_busy() {
+    let waiting = Tally { is_link_slow: true, relies_on_lines: true, ..busy() };
+    let mut steering = FarSteering::default();
+    assert_eq!(
+        [(); 3].map(|()| next_change(&mut steering, waiting)),
+        [Some((1, SPREAD)), Some((30, GATHER)), None]
+    );
+    assert_eq!(
+        next_change(&mut steering, Tally { running: 3 * WINDOW_TICKS, ..waiting }),
+        Some((30, SPREAD))
+    );
+}
