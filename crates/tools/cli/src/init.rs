@@ -13,9 +13,7 @@ use spanvm_control::folder::create_private;
 /// Returns the path of the cluster file.
 pub fn init(folder: &Path, addresses: &[SocketAddr], node_memory: Option<Size>) -> Result<PathBuf> {
     let (path, addresses) = (folder.join("cluster.toml"), as_others_see_them(addresses)?);
-    if let Some((_, twice)) = addresses.iter().enumerate().find(|&(at, it)| addresses[..at].contains(it)) {
-        bail!("--cluster names the node at {twice} twice: name each node once");
-    }
+    refuse_repeats(&addresses)?;
     // Whoever can write in the folder can put other keys, or another file, in the place of these.
     create_private(folder).with_context(|| format!("cannot keep a cluster in {}", folder.display()))?;
     if path.try_exists().with_context(|| format!("cannot use {}", path.display()))? {
@@ -28,6 +26,14 @@ pub fn init(folder: &Path, addresses: &[SocketAddr], node_memory: Option<Size>) 
         synced.with_context(|| format!("cannot sync {}", written.display()))?;
     }
     Ok(path)
+}
+
+/// A node that is named twice would count as two.
+pub fn refuse_repeats(addresses: &[impl PartialEq + std::fmt::Display]) -> Result<()> {
+    if let Some((_, twice)) = addresses.iter().enumerate().find(|&(at, it)| addresses[..at].contains(it)) {
+        bail!("--cluster names the node at {twice} twice: name each node once");
+    }
+    Ok(())
 }
 
 /// Debian gives a server's own name a loopback address, which is of no use to the others. In its place goes the

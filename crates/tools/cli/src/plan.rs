@@ -71,6 +71,7 @@ pub struct Plan {
 
 impl Plan {
     pub fn execute(self) -> Result<u8> {
+        crate::init::refuse_repeats(&self.cluster)?;
         let Self { memory, node_disk, .. } = self;
         let (nodes, protect) = (self.nodes.map_or(self.cluster.len(), usize::from), !self.no_protect);
         let vcpus = self.cpus.unwrap_or(nodes);

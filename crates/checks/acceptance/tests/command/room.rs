@@ -70,6 +70,12 @@ fn plan_says_what_share_of_the_guest_a_node_can_cache() {
 }
 
 #[test]
+fn plan_counts_no_server_twice() {
+    let mut plan = crate::spanvm("plan --cluster a:1,b:1,a:1 --memory 1G --node-memory 1G");
+    refused(&Sandbox::new(), &mut plan, "names the node at a:1 twice");
+}
+
+#[test]
 fn run_refuses_what_plan_refuses_in_the_same_words() {
     let sandbox = Sandbox::new();
     let flags = "--nodes 4 --memory 1G --node-memory 200M";
