@@ -12,9 +12,10 @@ use super::replicas;
 use super::report::Survey;
 use super::saved::Snapshot;
 use super::snapshot::Spending;
+use crate::folder::shown::Shown;
 use crate::host::keys::load_keys;
 use crate::host::waiting::{Stopwatch, Wait};
-use crate::record::run::Stage;
+use crate::record::run::{Run, Stage};
 use crate::sizing::machine::ROOT_SERIAL;
 use crate::{Error, Subject, say};
 
@@ -102,6 +103,9 @@ impl Target {
                 }
                 None if survey.has_seen_end_of(self.run) => return Err(Error::Ended),
                 None if self.is_being_loaded() => wait.explain("for the guest to be loaded; Ctrl-C gives up"),
+                None if self.may_be_brought_back() => {
+                    wait.explain("for the guest to resume from its redo logs; Ctrl-C gives up")
+                }
                 None if shut_out.read() > REFUSALS => return Err(Error::OutOfReach),
                 None if survey.may_have_members() => {
                     if let Subject::State(state) = &self.subject
@@ -116,6 +120,18 @@ impl Target {
             }
             sleep(INTERVAL);
         }
+    }
+
+    /// Whether the guest has lost its nodes, and its client would resume it.
+    fn may_be_brought_back(&self) -> bool {
+        let Subject::State(state) = &self.subject else { return false };
+        let is_cut = |run: Run| {
+            run.id == self.run
+                && run.stage == Stage::Started
+                && !run.is_local()
+                && !Snapshot::find(state, &run).is_ok_and(|it| it.was_suspended)
+        };
+        Shown::exists(state) && state.has_client() && state.run().is_ok_and(is_cut)
     }
 
     /// For a survey that found no member. The nodes leave before a state folder notes a suspension, if one ever does.
