@@ -36,5 +36,5 @@ pub use record::{Commit, Decoder, Encoder, FORMAT, Header, Link, Point, Record, 
 pub use recovery::{Recovery, Unrecoverable};
 pub use replay::{Replay, ReplayError, Replayed};
 pub use survey::{Origin, Survey};
-pub use sweep::{LOG_BYTES_PER_BYTE, Request, Swept, most_log_bytes, most_log_bytes_in};
+pub use sweep::{LOG_BYTES_PER_BYTE, Request, Swept, most_log_bytes, most_log_bytes_in, most_log_bytes_of};
 pub use writer::{Durability, Io, Tuning, Writer};

@@ -72,6 +72,11 @@ pub fn most_log_bytes_in(room: &Room) -> u64 {
     most_log_bytes((room.home_pages + room.parity_pages) * PAGE_BYTES as u64)
 }
 
+/// The same for its fullest member.
+pub fn most_log_bytes_of(view: &View) -> u64 {
+    view.rooms().map(|(_, room)| most_log_bytes_in(&room)).max().unwrap_or(0)
+}
+
 /// The columns that a view has a node sweep.
 pub(super) fn wanted(view: &View, node: NodeId) -> impl Iterator<Item = Holding> {
     let slabs = Holding::all_of(view, node).filter(|holding| matches!(holding, Holding::Slab(_)));

@@ -20,7 +20,7 @@ use spanvm_units::{Code, Epoch, NodeId, PageNumber, View, ViewId};
 use super::lateness::Lateness;
 use super::marks::{News, Span, Spans};
 use super::record::Lap;
-use super::sweep::{Request, Sweep, Swept, most_log_bytes_in};
+use super::sweep::{Request, Sweep, Swept, most_log_bytes_of};
 use super::{Commit, FORMAT, Header, Link, Origin, Point, Record, SegmentId};
 use crate::Message;
 
@@ -59,7 +59,7 @@ pub struct Durability {
     pub late: Vec<NodeId>,
     /// Whether the mark is only a commit, which would not survive that.
     pub has_lapsed: bool,
-    /// The most that this node's log takes of its folder, in this view.
+    /// The most that any member's log takes of its folder, in this view.
     pub most_bytes: u64,
 }
 
@@ -184,7 +184,7 @@ impl Writer {
         self.committed = view.resume.as_ref().map_or(Epoch(0), |resume| resume.epoch);
         self.sweep.enter_view(view, self.me, shards);
         self.spans.forget_before(view);
-        self.most_bytes = view.room(self.me).as_ref().map_or(0, most_log_bytes_in);
+        self.most_bytes = most_log_bytes_of(view);
         if self.view.replace(view.clone()).is_some() {
             self.append(Record::View(view.clone()));
         } else {

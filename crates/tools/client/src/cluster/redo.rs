@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use spanvm_capacity::Bytes;
 use spanvm_control::{CallError, Connection, Replay, Reply, Request};
-use spanvm_disk::redo::{Durable, Point, Recovery, Unrecoverable, most_log_bytes_in};
+use spanvm_disk::redo::{Durable, Point, Recovery, Unrecoverable, most_log_bytes_in, most_log_bytes_of};
 use spanvm_disk::{FlushNumber, Holdings, RedoReport, RunId};
 use spanvm_transport::Keys;
 use spanvm_units::{Member, PAGE_BYTES, View};
@@ -122,7 +122,7 @@ pub(crate) fn decide(
             Ok(Durable::Never)
         }
         checked => checked.map(|()| {
-            let most = Bytes(view.rooms().map(|(_, room)| most_log_bytes_in(&room)).max().unwrap_or(0));
+            let most = Bytes(most_log_bytes_of(view));
             say(format_args!(
                 "each node keeps a redo log of up to {most}, from which the guest resumes after a power cut"
             ));
