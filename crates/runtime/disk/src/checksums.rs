@@ -18,7 +18,7 @@ use crate::layout::at;
 use crate::ledger::{Ledger, SECTOR_SPAN_BYTES, SUMS_PER_SECTOR, Totals, sectors_of};
 use crate::paced_file::{Access, PacedFile};
 use crate::pulse::Pulse;
-use crate::sparse::BLOCK_BYTES;
+use crate::sparse::{BLOCK_BYTES, is_zero};
 
 /// One sector, which a disk writes whole or not at all.
 const HEADER_BYTES: usize = 512;
@@ -50,7 +50,7 @@ impl Digest {
                 hasher.update(block);
                 !hasher.finalize()
             }
-            Self::Xxh3 if block.iter().fold(0, |all, byte| all | byte) == 0 => 0,
+            Self::Xxh3 if is_zero(block) => 0,
             Self::Xxh3 => (xxh3_64(block) as u32).max(1),
         };
         sum.to_le_bytes()

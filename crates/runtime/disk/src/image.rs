@@ -3,6 +3,7 @@
 //! Nothing is read without being checked. A write to a part of a block checks the rest of it first, so that damage
 //! never gets a good checksum.
 
+use std::borrow::Cow;
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::io;
 use std::ops::Range;
@@ -124,7 +125,7 @@ impl Image {
         let mut draft = Draft { image: self, intent: Intent::default(), blocks: BTreeMap::new() };
         for edit in edits {
             match *edit {
-                Edit::Write { ref extent, .. } => draft.write(extent.offset, &extent.data),
+                Edit::Write { offset, ref data, .. } => draft.write(offset, data),
                 Edit::Zero(span) => draft.zero(span),
             }
         }
@@ -269,11 +270,11 @@ struct Draft<'a> {
     image: &'a Image,
     intent: Intent,
     /// The blocks that the edits so far have written, as they will be then.
-    blocks: BTreeMap<u64, Vec<u8>>,
+    blocks: BTreeMap<u64, Cow<'a, [u8]>>,
 }
 
-impl Draft<'_> {
-    fn write(&mut self, offset: u64, data: &[u8]) {
+impl<'a> Draft<'a> {
+    fn write(&mut self, offset: u64, data: &'a [u8]) {
         let (range, end) = (self.image.blocks_around(offset, data.len()), offset + data.len() as u64);
         let mut old = vec![0; (range.end - range.start) as usize];
         // What cannot be read must not stop the write that would mend it.
@@ -281,19 +282,26 @@ impl Draft<'_> {
         for (index, (start, old)) in range.step_by(BLOCK).zip(old.chunks(BLOCK)).enumerate() {
             let (from, to) = (start.max(offset), end.min(start + old.len() as u64));
             let is_sound = matches.get(index) == Some(&true);
+            let new = &data[(from - offset) as usize..(to - offset) as usize];
+            let is_whole = new.len() == old.len();
+            let unless_whole = |rest: &[u8]| if is_whole { Cow::Borrowed(new) } else { rest.to_vec().into() };
             let block = match self.blocks.entry(start) {
                 Entry::Occupied(block) => block.into_mut(),
-                Entry::Vacant(block) if self.intent.has_hole_at(start) => block.insert(vec![0; old.len()]),
+                Entry::Vacant(block) if self.intent.has_hole_at(start) => {
+                    block.insert(unless_whole(&[0; BLOCK][..old.len()]))
+                }
                 Entry::Vacant(block) if is_sound => {
                     self.intent.add_version(start, old, self.image.sums.digest());
-                    block.insert(old.to_vec())
+                    block.insert(unless_whole(old))
                 }
-                Entry::Vacant(block) if to - from == old.len() as u64 => block.insert(old.to_vec()),
+                Entry::Vacant(block) if is_whole => block.insert(new.into()),
                 // This write will fail, and the damage that it leaves must get no checksum.
                 Entry::Vacant(_) => continue,
             };
-            block[(from - start) as usize..(to - start) as usize]
-                .copy_from_slice(&data[(from - offset) as usize..(to - offset) as usize]);
+            match is_whole {
+                true => *block = new.into(),
+                false => block.to_mut()[(from - start) as usize..][..new.len()].copy_from_slice(new),
+            }
             self.intent.add_version(start, block, self.image.sums.digest());
         }
     }
@@ -301,7 +309,7 @@ impl Draft<'_> {
     fn zero(&mut self, span: Span) {
         let (hole, edges) = hole_and_edges(span.offset, span.bytes);
         edges.for_each(|(at, zeros)| self.write(at, zeros));
-        self.blocks.range_mut(hole.clone()).for_each(|(_, block)| block.fill(0));
+        self.blocks.range_mut(hole.clone()).for_each(|(_, block)| block.to_mut().fill(0));
         self.intent.add_hole(hole);
     }
 }

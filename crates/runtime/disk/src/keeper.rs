@@ -243,7 +243,7 @@ impl<S: Storage> Keeper<S> {
 
     fn edit(&mut self, edits: &[Edit]) -> io::Result<()> {
         edits.iter().try_for_each(|edit| match *edit {
-            Edit::Write { disk, ref extent } => self.storage.write(disk, extent.offset, &extent.data),
+            Edit::Write { disk, offset, ref data } => self.storage.write(disk, offset, data),
             Edit::Zero(Span { disk, offset, bytes }) => self.storage.zero(disk, offset, bytes),
         })
     }

@@ -82,7 +82,7 @@ impl Order {
     pub fn queued_bytes(&self) -> usize {
         const OVERHEAD_BYTES: usize = 512;
         let Self::Change { edits, .. } = self else { return OVERHEAD_BYTES };
-        let bytes = |edit: &Edit| if let Edit::Write { extent, .. } = edit { extent.data.len() } else { 0 };
+        let bytes = |edit: &Edit| if let Edit::Write { data, .. } = edit { data.len() } else { 0 };
         OVERHEAD_BYTES + edits.iter().map(bytes).sum::<usize>()
     }
 
@@ -103,7 +103,8 @@ impl Message {
 
     /// The bytes to send.
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("a message is plain data")
+        let room = if let Body::Order(order) = &self.body { order.queued_bytes() * 9 / 8 } else { 0 };
+        postcard::to_io(self, Vec::with_capacity(room)).expect("a message is plain data")
     }
 
     /// Parses a peer's bytes.

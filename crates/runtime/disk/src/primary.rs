@@ -29,7 +29,7 @@ use crate::fetch::{Fetch, Unmended};
 use crate::follower::{Follower, Sent};
 use crate::keeper::Keeper;
 use crate::message::{Body, Failure, Message, Order, Outcome};
-use crate::{Damage, Edit, Extent, FlushNumber, Health, Outside, Span, Stamp, Storage, ViewRecord};
+use crate::{Damage, Edit, FlushNumber, Health, Outside, Span, Stamp, Storage, ViewRecord};
 
 /// A change takes no more writes once it has so much data. The devices' window bounds all waiting changes together.
 const FULL_CHANGE_BYTES: usize = 8 << 20;
@@ -140,7 +140,7 @@ impl Primary {
                 }
                 DiskOp::Write { offset, data } => {
                     bytes += data.len();
-                    edits.push(Edit::Write { disk, extent: Extent { offset, data: data.into() } });
+                    Edit::add_write(&mut edits, disk, offset, &data);
                 }
                 DiskOp::Zero { offset, len } => {
                     edits.push(Edit::Zero(Span { disk, offset, bytes: len.into() }))

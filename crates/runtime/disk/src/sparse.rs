@@ -105,6 +105,12 @@ pub(crate) fn non_zero_extents(start: u64, chunk: &[u8]) -> Vec<Extent> {
         .collect()
 }
 
+/// Whether a block, or a part of one, is all zeros.
+pub(crate) fn is_zero(block: &[u8]) -> bool {
+    static ZEROS: [u8; BLOCK_BYTES as usize] = [0; _];
+    block == &ZEROS[..block.len()]
+}
+
 /// Reads a file, but for its holes.
 pub(crate) fn for_each_chunk(file: &File, mut sink: impl FnMut(Extent) -> io::Result<()>) -> io::Result<()> {
     let (bytes, mut done) = (file.metadata()?.len(), 0);

@@ -2,13 +2,19 @@
 
 use std::cmp::Reverse;
 use std::io;
+use std::ops::Range;
 use std::path::PathBuf;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use spanvm_protection::redo::Point;
 use spanvm_units::{MIN_COPIES, NodeId, Replica, View, ViewId};
 
-use crate::{Catalog, Extent, RunId, Stamp};
+use crate::sparse::{BLOCK_BYTES, is_zero};
+use crate::{Catalog, RunId, Stamp};
+
+/// A shorter run of zeros is written like other data, since a hole costs the host's file system more than it saves.
+const LEAST_HOLE_BYTES: usize = 32 << 10;
 
 /// The part of a view that says who keeps the disks.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,19 +102,42 @@ pub enum Edit {
     Write {
         /// The disk's position in the catalog.
         disk: usize,
-        /// The bytes.
-        extent: Extent,
+        /// Where they start.
+        offset: u64,
+        /// The bytes, which the board shares.
+        data: Bytes,
     },
     /// It writes zeros.
     Zero(Span),
 }
 
 impl Edit {
+    /// Adds the edits that make a write. Its long runs of zeros become holes, which neither travel nor take room.
+    pub(crate) fn add_write(edits: &mut Vec<Self>, disk: usize, offset: u64, data: &Bytes) {
+        let write = |range: Range<usize>| {
+            (!range.is_empty()).then(|| Self::Write {
+                disk,
+                offset: offset + range.start as u64,
+                data: data.slice(range),
+            })
+        };
+        let (mut done, mut at) =
+            (0, data.len().min((offset.next_multiple_of(BLOCK_BYTES) - offset) as usize));
+        let blocks = data[at..].as_chunks::<{ BLOCK_BYTES as usize }>().0;
+        for run in blocks.chunk_by(|a, b| is_zero(a) == is_zero(b)).map(<[_]>::as_flattened) {
+            if run.len() >= LEAST_HOLE_BYTES && is_zero(&run[..BLOCK_BYTES as usize]) {
+                edits.extend(write(done..at));
+                edits.push(Self::Zero(Span { disk, offset: offset + at as u64, bytes: run.len() as u64 }));
+                done = at + run.len();
+            }
+            at += run.len();
+        }
+        edits.extend(write(done..data.len()));
+    }
+
     pub(crate) fn span(&self) -> Span {
         match *self {
-            Self::Write { disk, ref extent } => {
-                Span { disk, offset: extent.offset, bytes: extent.data.len() as u64 }
-            }
+            Self::Write { disk, offset, ref data } => Span { disk, offset, bytes: data.len() as u64 },
             Self::Zero(span) => span,
         }
     }
@@ -184,4 +213,32 @@ pub trait Storage {
     fn next_data(&mut self, disk: usize, from: u64) -> io::Result<Option<u64>>;
     /// How much room the open copy takes.
     fn used_bytes(&mut self) -> io::Result<u64>;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn write_keeps_its_bytes_and_its_long_runs_of_zeros_become_holes() {
+        const BLOCK: usize = BLOCK_BYTES as usize;
+        let (zeros, ones) = (|blocks| vec![0; blocks * BLOCK], |blocks| vec![1; blocks * BLOCK]);
+        let data = Bytes::from([zeros(9), ones(1), zeros(7), ones(2), zeros(20), vec![2; 512]].concat());
+        for (offset, hole_blocks) in [(0, vec![9, 20]), (512, vec![8, 19])] {
+            let (mut edits, mut made, mut holes) = (Vec::new(), Vec::new(), Vec::new());
+            Edit::add_write(&mut edits, 0, offset, &data);
+            for edit in edits {
+                assert_eq!(edit.span().offset, offset + made.len() as u64);
+                match edit {
+                    Edit::Write { data, .. } => made.extend(data),
+                    Edit::Zero(span) => {
+                        made.resize(made.len() + span.bytes as usize, 0);
+                        holes.push(span.bytes / BLOCK_BYTES);
+                    }
+                }
+            }
+            assert!(made == data);
+            assert_eq!(holes, hole_blocks);
+        }
+    }
 }

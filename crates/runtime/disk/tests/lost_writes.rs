@@ -121,7 +121,9 @@ fn neither_other_damage_nor_a_change_under_way_hides_a_loss_or_passes_for_one() 
         for block in [5000, 9096] {
             folder.sync(Default::default()).unwrap();
             let extent = Extent { offset: (block * BLOCK) as u64, data: vec![2; BLOCK] };
-            folder.announce(&[Edit::Write { disk: 0, extent: extent.clone() }]).unwrap();
+            folder
+                .announce(&[Edit::Write { disk: 0, offset: extent.offset, data: extent.data.clone().into() }])
+                .unwrap();
             folder.write(0, extent.offset, &extent.data).unwrap();
         }
         is_lost.then(lose);

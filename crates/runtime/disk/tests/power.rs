@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use spanvm_disk::{
-    Catalog, DiskSpec, Edit, Error, Extent, Folder, Holdings, Import, RunId, Span, Stamp, Storage, Unchecked,
+    Catalog, DiskSpec, Edit, Error, Folder, Holdings, Import, RunId, Span, Stamp, Storage, Unchecked,
     recover, settle_copy,
 };
 use spanvm_units::NodeId;
@@ -53,7 +53,7 @@ impl Replica {
         if self.rng.random_ratio(1, 3) {
             return Edit::Zero(Span { disk: 0, offset, bytes: bytes as u64 });
         }
-        Edit::Write { disk: 0, extent: Extent { offset, data: vec![self.rng.random(); bytes] } }
+        Edit::Write { disk: 0, offset, data: vec![self.rng.random::<u8>(); bytes].into() }
     }
 
     fn change(&mut self) -> [Vec<Files>; 3] {
@@ -68,7 +68,7 @@ impl Replica {
         let mut steps = vec![self.files()];
         for edit in edits {
             match edit {
-                Edit::Write { disk, extent } => self.folder.write(disk, extent.offset, &extent.data).unwrap(),
+                Edit::Write { disk, offset, data } => self.folder.write(disk, offset, &data).unwrap(),
                 Edit::Zero(span) => self.folder.zero(span.disk, span.offset, span.bytes).unwrap(),
             }
             steps.push(self.files());
@@ -162,7 +162,7 @@ fn damage_beside_or_under_a_change_is_refused_or_written_over() {
 #[test]
 fn header_that_is_ahead_of_its_intent_lets_the_last_one_excuse_no_damage() {
     let mut replica = Replica::new(3);
-    let write = Edit::Write { disk: 0, extent: Extent { offset: 0, data: vec![1; 4096] } };
+    let write = Edit::Write { disk: 0, offset: 0, data: vec![1; 4096].into() };
     replica.make(vec![Edit::Zero(Span { disk: 0, offset: 0, bytes: 4096 }), write]);
     let [announcing, ..] = replica.make(vec![Edit::Zero(Span { disk: 0, offset: 8192, bytes: 4096 })]);
     let mut left = announcing[0].clone();

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use virtio_bindings::virtio_blk::*;
 use virtio_bindings::virtio_ids::VIRTIO_ID_BLOCK;
@@ -83,6 +84,7 @@ impl Block {
                 if !disks.has_room(size as usize) {
                     break;
                 }
+                bytes.reserve_exact(length as usize - bytes.len());
                 chain.read_until(ram, bytes, length as usize)?;
             }
             let Message { chain, bytes } = self.requests.arriving.take().expect("it was just there");
@@ -98,15 +100,15 @@ impl Block {
         Ok(())
     }
 
-    fn decode(&self, mut request: Vec<u8>, chain: &Chain) -> Result<Action, Status> {
+    fn decode(&self, request: Vec<u8>, chain: &Chain) -> Result<Action, Status> {
         let header = u128::from_le_bytes(*request.first_chunk::<HEADER_BYTES>().ok_or(Status::IoError)?);
         let (kind, sector) = (header as u32, (header >> 64) as u64);
-        request.drain(..HEADER_BYTES);
+        let request = Bytes::from(request).slice(HEADER_BYTES..);
         let room = chain.writable_bytes() - 1;
         let op = match kind {
             VIRTIO_BLK_T_IN => DiskOp::Read { offset: self.offset(sector, room)?, len: room as u32 },
             VIRTIO_BLK_T_OUT => {
-                DiskOp::Write { offset: self.offset(sector, request.len() as u64)?, data: request.into() }
+                DiskOp::Write { offset: self.offset(sector, request.len() as u64)?, data: request }
             }
             VIRTIO_BLK_T_WRITE_ZEROES => {
                 self.decode_zero_range(&request, VIRTIO_BLK_WRITE_ZEROES_FLAG_UNMAP)?
