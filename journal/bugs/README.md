@@ -305,6 +305,8 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [disk-from-folders-fails-the-resumed-run](disk-from-folders-fails-the-resumed-run.md) | A run takes its own disk for a change after `recover-disk --from` | **open** |
 | [drain-and-return-cost-the-second-parity](drain-and-return-cost-the-second-parity.md) | On small folders, a drain and a return cost the second parity | **open** |
 | [drain-refused-by-a-new-life](drain-refused-by-a-new-life.md) | `drain` says that it is refused, and the node is drained all the same | mended |
+| [formatting-fills-the-nodes](formatting-fills-the-nodes.md) | Zeros that the guest wrote took room on every replica | mended |
+| [fresh-share-is-read-again](fresh-share-is-read-again.md) | A fresh shared file was read again every ten seconds | mended |
 | [each-opening-rereads-a-share](each-opening-rereads-a-share.md) | Each opening of a fresh shared file read all of it | mended |
 | [earlier-folder-excuses-a-link](earlier-folder-excuses-a-link.md) | An earlier command's working folder excused a link | mended |
 | [earlier-mount-excuses-a-link](earlier-mount-excuses-a-link.md) | An earlier mount excuses a link to a container's folder | mended |

@@ -8,7 +8,7 @@ use std::io;
 use std::path::Path;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use cap_std::fs::{Metadata, MetadataExt};
+use cap_std::fs::{File, Metadata, MetadataExt};
 
 use crate::error;
 use crate::file_system::VALIDITY;
@@ -22,6 +22,13 @@ use crate::version::{Version, digest, identity_of, vary};
 const UNSETTLED: Duration = Duration::from_secs(600);
 /// A file of which the guest has had more blocks is checked only as often as its attributes are.
 const BLOCKS_CHECKED_EVERY_TIME: usize = 8;
+/// The ticks of a file system's clock, if its times have fractions of a second, and if they have none.
+const FINE_TICK: Duration = Duration::from_millis(20);
+const COARSE_TICK: Duration = Duration::from_secs(2);
+/// About how fast a file is checked. Settling a smaller one than takes a tick would gain nothing.
+const CHECKED_BYTES_PER_S: f64 = 4e8;
+/// These may never write a page back: tmpfs, ramfs, hugetlbfs, and an overlay, which may lie on one of them.
+const KEPT_IN_MEMORY: [u32; 4] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6, 0x794c_7630];
 
 impl SharedFiles {
     /// The version at a path, with the node that a lookup gives.
@@ -174,18 +181,26 @@ impl SharedFiles {
     /// To be called as a file is opened. If the bytes that the guest may have cached are no longer the host's, its node goes stale.
     pub fn check_cached_bytes(&self, node: u64) -> io::Result<()> {
         let (now, (_, file, version)) = (SystemTime::now(), self.open_file(node)?);
-        let (metadata, mut ledger) = (file.metadata()?, self.ledger.lock());
-        let Some(given) = ledger.given(node).filter(|given| !given.is_settled) else { return Ok(()) };
-        let (is_large, mut checked) = (given.digests.len() > BLOCKS_CHECKED_EVERY_TIME, self.checked.lock());
+        let (metadata, mut checked) = (file.metadata()?, self.checked.lock());
         checked.retain(|_, at| at.elapsed() < VALIDITY);
-        if checked.contains_key(&node) {
+        let was_checked = checked.contains_key(&node);
+        drop(checked);
+        if was_checked || self.ledger.lock().given(node).is_none_or(|given| given.is_settled) {
             return Ok(());
-        } else if !has_digests(&file, version, &given.digests)? {
+        }
+        let changed = UNIX_EPOCH + Duration::from_secs(metadata.ctime().max(0) as u64);
+        let is_settled =
+            now.duration_since(changed).is_ok_and(|age| age > UNSETTLED) || settle(&file, &metadata);
+        // No lock is held while the file is read, so other requests go on.
+        let digests = self.ledger.lock().given(node).map(|given| given.digests.clone()).unwrap_or_default();
+        let (is_intact, mut ledger) = (has_digests(&file, version, &digests)?, self.ledger.lock());
+        let Some(given) = ledger.given(node).filter(|given| given.version == version) else { return Ok(()) };
+        if !is_intact {
             return ledger.record(Entry::Outdated { number: version.number });
         }
-        checked.extend(is_large.then(|| (node, Instant::now())));
-        let changed = UNIX_EPOCH + Duration::from_secs(metadata.ctime().max(0) as u64);
-        let is_settled = now.duration_since(changed).is_ok_and(|age| age > UNSETTLED);
+        self.checked
+            .lock()
+            .extend((digests.len() > BLOCKS_CHECKED_EVERY_TIME).then(|| (node, Instant::now())));
         let identity = identity_of(&metadata);
         let is_news = is_settled || given.identity != Some(identity);
         if is_news { ledger.record(Entry::Checked { node, identity, is_settled }) } else { Ok(()) }
@@ -197,4 +212,17 @@ impl SharedFiles {
         let identity = self.ledger.lock().given(node)?.identity;
         identity.is_none_or(|it| it == identity_of(&metadata)).then_some(metadata.len())
     }
+}
+
+/// Sees to it that any later change of a file moves its times, and says whether it has. Once the tick of its last change is over, a write does.
+/// So does a store to a mapping, once the page has been written back.
+fn settle(file: &File, metadata: &Metadata) -> bool {
+    let tick = if metadata.ctime_nsec() == 0 { COARSE_TICK } else { FINE_TICK };
+    let is_written_back =
+        || rustix::fs::fstatfs(file).is_ok_and(|it| !KEPT_IN_MEMORY.contains(&(it.f_type as u32)));
+    if metadata.len() as f64 / CHECKED_BYTES_PER_S < tick.as_secs_f64() || !is_written_back() {
+        return false;
+    }
+    std::thread::sleep(tick);
+    file.sync_data().is_ok()
 }
