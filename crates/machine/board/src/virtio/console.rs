@@ -8,9 +8,10 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 use spanvm_units::PAGE_BYTES;
 use virtio_bindings::virtio_ids::VIRTIO_ID_CONSOLE;
+use virtio_bindings::virtio_ring::VIRTIO_RING_F_EVENT_IDX;
 
 use super::chain::{Chain, Message};
-use super::queue::Queue;
+use super::queue::{Queue, Signals};
 use super::{Description, Device};
 use crate::dma::{Pass, Ram, Stop};
 use crate::outside::{Outside, Pipe};
@@ -147,7 +148,8 @@ impl Device for Console {
     fn description(&self) -> Description {
         // A pair of queues for each port, the absent port 0 included, and a pair for control.
         let queues = 2 * (StreamId::COUNT + 1);
-        Description { id: VIRTIO_ID_CONSOLE, features: FEATURE_MULTIPORT, queues, max_queue_size: QUEUE_SIZE }
+        let features = FEATURE_MULTIPORT | 1 << VIRTIO_RING_F_EVENT_IDX;
+        Description { id: VIRTIO_ID_CONSOLE, features, queues, max_queue_size: QUEUE_SIZE }
     }
 
     fn config(&self) -> Vec<u8> {
@@ -157,6 +159,11 @@ impl Device for Console {
 
     fn reset(&mut self) {
         *self = Self::default();
+    }
+
+    fn signals(&self, queue: usize) -> Signals {
+        let is_for_input = queue.is_multiple_of(2) && queue > CONTROL_TRANSMIT_QUEUE;
+        if is_for_input { Signals::OnRefill } else { Signals::OnEvent }
     }
 
     fn advance(&mut self, queues: &mut [Queue], pass: &mut Pass, outside: &mut Outside) {

@@ -5,10 +5,10 @@ use virtio_bindings::virtio_config::{
     VIRTIO_CONFIG_S_DRIVER_OK, VIRTIO_CONFIG_S_FEATURES_OK, VIRTIO_CONFIG_S_NEEDS_RESET, VIRTIO_F_VERSION_1,
 };
 use virtio_bindings::virtio_mmio::*;
-use virtio_bindings::virtio_ring::VIRTIO_RING_F_INDIRECT_DESC;
+use virtio_bindings::virtio_ring::{VIRTIO_RING_F_EVENT_IDX, VIRTIO_RING_F_INDIRECT_DESC};
 
 use super::Occupant;
-use super::queue::{Layout, Queue};
+use super::queue::{Layout, Queue, Signals};
 use crate::AccessFault;
 use crate::dma::Pass;
 use crate::outside::Outside;
@@ -68,9 +68,17 @@ impl Slot {
         if state != VIRTIO_CONFIG_S_DRIVER_OK {
             return self.occupant.device().idle(outside);
         }
-        self.occupant.device().advance(&mut self.queues, pass, outside);
+        let device = self.occupant.device();
+        if self.registers.driver_features & 1 << VIRTIO_RING_F_EVENT_IDX != 0 {
+            self.queues
+                .iter_mut()
+                .enumerate()
+                .for_each(|(index, queue)| queue.set_signals(device.signals(index)));
+        }
+        device.advance(&mut self.queues, pass, outside);
         for queue in &mut self.queues {
             pass.run(|ram| queue.publish(ram));
+            queue.set_signals(Signals::Always);
             if queue.take_interrupt() {
                 self.registers.interrupts |= VIRTIO_MMIO_INT_VRING;
             }

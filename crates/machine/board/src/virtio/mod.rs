@@ -24,7 +24,7 @@ use block::Block;
 use console::Console;
 use fs::Fs;
 use net::Net;
-use queue::Queue;
+use queue::{Queue, Signals};
 
 /// What the transport needs of a device.
 trait Device {
@@ -38,6 +38,11 @@ trait Device {
 
     /// Gives each of the device's tasks its turn. Only called while a driver is running.
     fn advance(&mut self, queues: &mut [Queue], pass: &mut Pass, outside: &mut Outside);
+
+    /// How a queue uses event indices, if the device offers them and the driver has agreed.
+    fn signals(&self, _queue: usize) -> Signals {
+        Signals::OnEvent
+    }
 
     /// Called in place of `advance` while no driver is running.
     fn idle(&mut self, _outside: &mut Outside) {}

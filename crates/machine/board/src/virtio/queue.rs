@@ -3,6 +3,9 @@
 //! Whatever is read from a ring is read once and kept, so the driver cannot change it after it has been
 //! checked. The device never holds more chains than the ring has entries, however the driver sets its
 //! index.
+//!
+//! With *event indices* (sections 2.7.7 and 2.7.10), each side says at which entry it next wants to be told. So a side that is behind is
+//! told nothing, which spares the guest an exit and an interrupt for each buffer of a stream.
 
 use std::collections::VecDeque;
 
@@ -20,6 +23,44 @@ const USED_ENTRY_BYTES: u64 = 8;
 
 /// Chains are read ahead of their use, so that their pages are on the way by then, until they have so many bytes.
 const LOOKAHEAD_BYTES: u64 = 1 << 20;
+
+/// The device is told of buffers that it is only to fill once so many parts of the ring have come back.
+const REFILL_SHARE: u16 = 4;
+
+/// When a queue's device and driver tell each other of new entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Signals {
+    /// Every time, unless the driver's flag says otherwise.
+    #[default]
+    Always,
+    /// By event indices.
+    OnEvent,
+    /// The same, for a ring that the driver keeps full of empty buffers. The device has no use for each as it comes back.
+    OnRefill,
+}
+
+/// What the device knows of the driver's index.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Watch {
+    /// The driver will tell when it has moved.
+    #[default]
+    Awaiting,
+    /// It may have moved since it was read.
+    Stale,
+    /// The same, and the event index has been written, so the driver will tell of what the next reading misses.
+    Armed,
+}
+
+/// How far the driver's news of a batch of used entries has got.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Announcing {
+    #[default]
+    No,
+    /// The entries are written, and the index or the flags are next.
+    Begun,
+    /// The index has moved on from this, and the event index is next.
+    Since(u16),
+}
 
 /// Where the driver has put a queue.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +87,16 @@ impl Layout {
         self.available + RING_ENTRIES + u64::from(index % self.size) * AVAILABLE_ENTRY_BYTES
     }
 
+    /// The entry of the used ring after which the driver wants an interrupt.
+    fn used_event(self) -> u64 {
+        self.available + RING_ENTRIES + u64::from(self.size) * AVAILABLE_ENTRY_BYTES
+    }
+
+    /// The entry of the available ring after which the device wants to be notified.
+    fn available_event(self) -> u64 {
+        self.used + RING_ENTRIES + u64::from(self.size) * USED_ENTRY_BYTES
+    }
+
     fn used_entry(self, index: u16) -> u64 {
         self.used + RING_ENTRIES + u64::from(index % self.size) * USED_ENTRY_BYTES
     }
@@ -65,8 +116,10 @@ enum State {
 pub(super) struct Queue {
     layout: Layout,
     state: State,
-    /// The driver's index may have moved since it was read.
-    notified: bool,
+    /// It follows from the driver's features, and is set only for the length of a turn.
+    #[serde(skip)]
+    signals: Signals,
+    watch: Watch,
     /// The driver's index, as last read.
     available: u16,
     /// The available entries that have been read.
@@ -83,8 +136,7 @@ pub(super) struct Queue {
     used: u16,
     /// The used index, as the driver sees it.
     announced: u16,
-    /// A batch of used entries is written, and the index or the flags are next.
-    announcing: bool,
+    announcing: Announcing,
     interrupt: bool,
 }
 
@@ -107,7 +159,11 @@ impl Queue {
     }
 
     pub fn notify(&mut self) {
-        self.notified = true;
+        self.watch = Watch::Stale;
+    }
+
+    pub fn set_signals(&mut self, signals: Signals) {
+        self.signals = signals;
     }
 
     /// The next chain, with all of its descriptors read.
@@ -174,7 +230,7 @@ impl Queue {
                 self.used = self.used.wrapping_add(1);
             }
         }
-        self.announcing = self.announced != self.used;
+        self.announcing = if self.announced != self.used { Announcing::Begun } else { Announcing::No };
         self.announce_if_begun(ram)
     }
 
@@ -183,23 +239,38 @@ impl Queue {
     }
 
     fn announce_if_begun(&mut self, ram: &mut Ram) -> Result<(), Stop> {
-        if !self.announcing {
-            return Ok(());
-        }
-        if self.announced != self.used {
+        if self.announcing == Announcing::Begun && self.announced != self.used {
             ram.store_u16(self.layout.used + RING_INDEX, self.used)?;
-            self.announced = self.used;
+            let since = std::mem::replace(&mut self.announced, self.used);
+            if self.signals != Signals::Always {
+                self.announcing = Announcing::Since(since);
+            }
         }
-        let flags = ram.load_u16(self.layout.available)?;
-        self.interrupt |= u32::from(flags) & VRING_AVAIL_F_NO_INTERRUPT == 0;
-        self.announcing = false;
+        self.interrupt |= match self.announcing {
+            Announcing::No => false,
+            Announcing::Begun => {
+                u32::from(ram.load_u16(self.layout.available)?) & VRING_AVAIL_F_NO_INTERRUPT == 0
+            }
+            Announcing::Since(since) => {
+                ram.load_u16(self.layout.used_event())?.wrapping_sub(since)
+                    < self.announced.wrapping_sub(since)
+            }
+        };
+        self.announcing = Announcing::No;
         Ok(())
     }
 
+    /// The event index is written before the driver's index is read, so an entry is either seen or told of.
     fn has_available(&mut self, ram: &mut Ram) -> Result<bool, Stop> {
-        if self.taken == self.available && self.notified {
+        if self.taken == self.available && self.watch != Watch::Awaiting {
             if !self.layout.is_valid(ram.extent) {
                 return Err(Stop::Violation);
+            }
+            if self.signals != Signals::Always && self.watch == Watch::Stale {
+                let untold =
+                    if self.signals == Signals::OnRefill { (self.layout.size - 1) / REFILL_SHARE } else { 0 };
+                ram.store_u16(self.layout.available_event(), self.taken.wrapping_add(untold))?;
+                self.watch = Watch::Armed;
             }
             let available = ram.load_u16(self.layout.available + RING_INDEX)?;
             let free = self.layout.size - self.taken.wrapping_sub(self.announced);
@@ -207,7 +278,9 @@ impl Queue {
                 return Err(Stop::Violation);
             }
             self.available = available;
-            self.notified = false;
+            // The driver may have passed the event index, and then tells no more until that is written again.
+            let is_passed = self.watch == Watch::Armed && available != self.taken;
+            self.watch = if is_passed { Watch::Stale } else { Watch::Awaiting };
         }
         Ok(self.taken != self.available)
     }

@@ -129,3 +129,54 @@ fn pages_of_a_request_are_expected_ahead_of_their_use() {
     rig.settle();
     assert!((20..=21).contains(&rig.memory.expected.len()), "{:?}", rig.memory.expected);
 }
+
+/// Says whether the ports' device has asked for an interrupt since the last call.
+fn take_interrupt(rig: &mut Rig) -> bool {
+    rig.settle();
+    let status = rig.load(register(PORTS, INTERRUPT_STATUS), 4);
+    rig.store(register(PORTS, INTERRUPT_ACK), 4, status);
+    status != 0
+}
+
+#[test]
+fn with_event_indices_a_reader_that_is_behind_notifies_seldom_and_is_not_interrupted() {
+    for mut rig in Rig::in_all_weathers() {
+        let [mut outgoing, mut receive] = start_without(&mut rig, PORTS, [3, 6], 0);
+        (0..QUEUE_SIZE).for_each(|_| _ = receive.send(&mut rig, &[], &[100]));
+        tell(&mut rig, &mut outgoing, 2, PORT_OPEN);
+        take_interrupt(&mut rig);
+        let (text, mut heard) = (noise(9, 16_000), Vec::new());
+        for end in [8_000, 8_100, 16_000] {
+            rig.board.handle_input(StreamId::Stdio, 0, &text[..end]);
+            assert!(take_interrupt(&mut rig), "a reader that has had everything waits for an interrupt");
+            while let Some(used) = receive.reap(&mut rig) {
+                heard.extend(used.bytes);
+                receive.send(&mut rig, &[], &[100]);
+                assert!(!take_interrupt(&mut rig));
+            }
+            assert!(heard == text[..end]);
+        }
+        assert!(receive.notifications <= 160 / 4, "{}", receive.notifications);
+    }
+}
+
+#[test]
+fn with_event_indices_every_write_is_seen_and_a_full_stream_is_not_notified() {
+    for mut rig in Rig::in_all_weathers() {
+        let [mut transmit] = start_without(&mut rig, PORTS, [9], 0);
+        for count in 1..100 {
+            transmit.send(&mut rig, &[b"x"], &[]);
+            // The next write meets the device at a different point of its work each time.
+            (0..count % 9).for_each(|_| _ = rig.step());
+            transmit.send(&mut rig, &[b"y"], &[]);
+            assert!(transmit.reap(&mut rig).is_some() && transmit.reap(&mut rig).is_some());
+        }
+        transmit.send(&mut rig, &[&noise(6, STREAM_BUFFER_BYTES)], &[]);
+        rig.settle();
+        let before = transmit.notifications;
+        (0..10).for_each(|_| _ = transmit.send(&mut rig, &[b"z"], &[]));
+        assert!(transmit.notifications <= before + 1);
+        rig.board.acknowledge(StreamId::Stderr, 20_000);
+        assert_eq!(std::iter::from_fn(|| transmit.reap(&mut rig)).count(), 11);
+    }
+}

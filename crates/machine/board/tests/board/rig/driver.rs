@@ -17,6 +17,8 @@ pub const NEXT: u16 = 1;
 pub const WRITE: u16 = 2;
 pub const INDIRECT: u16 = 4;
 
+const EVENT_INDEX: u64 = 1 << 29;
+
 pub const QUEUE_SIZE: u16 = 32;
 
 pub fn register(slot: u64, offset: u64) -> u64 {
@@ -37,6 +39,8 @@ pub struct Ring {
     free: Vec<u16>,
     chains: HashMap<u16, Lent>,
     offered: u16,
+    has_event_index: bool,
+    pub notifications: usize,
     reaped: u16,
 }
 
@@ -56,17 +60,23 @@ pub struct Used {
     pub bytes: Vec<u8>,
 }
 
-/// Resets a device and brings it up with these queues.
+/// Resets a device and brings it up with these queues, and with no event indices.
 pub fn start<const N: usize>(rig: &mut Rig, slot: u64, queues: [u64; N]) -> [Ring; N] {
+    start_without(rig, slot, queues, EVENT_INDEX)
+}
+
+/// The same, with all features but these.
+pub fn start_without<const N: usize>(rig: &mut Rig, slot: u64, queues: [u64; N], refused: u64) -> [Ring; N] {
     rig.store(register(slot, STATUS), 4, 0);
     for half in 0..2 {
         rig.store(register(slot, 0x14), 4, half);
-        let features = rig.load(register(slot, 0x10), 4);
+        let features = rig.load(register(slot, 0x10), 4) & !(refused >> (32 * half));
         rig.store(register(slot, 0x24), 4, half);
         rig.store(register(slot, 0x20), 4, features);
     }
     rig.store(register(slot, STATUS), 4, 0xb);
-    let rings = queues.map(|index| Ring::new(rig, slot, index));
+    let rings = queues
+        .map(|index| Ring { has_event_index: refused & EVENT_INDEX == 0, ..Ring::new(rig, slot, index) });
     rig.store(register(slot, STATUS), 4, 0xf);
     assert_eq!(rig.load(register(slot, STATUS), 4), 0xf);
     rings
@@ -85,7 +95,19 @@ impl Ring {
         }
         rig.store(register(slot, 0x44), 4, 1);
         let (free, chains) = ((0..QUEUE_SIZE).collect(), HashMap::new());
-        Self { slot, index, descriptors, available, used, free, chains, offered: 0, reaped: 0 }
+        Self {
+            slot,
+            index,
+            descriptors,
+            available,
+            used,
+            free,
+            chains,
+            offered: 0,
+            has_event_index: false,
+            notifications: 0,
+            reaped: 0,
+        }
     }
 
     /// Offers a chain of buffers to be read and then of lengths to be written, and returns its head.
@@ -114,8 +136,14 @@ impl Ring {
 
     /// Offers whatever chain starts at this descriptor.
     pub fn offer(&mut self, rig: &mut Rig, head: u16) {
+        let entry = u64::from(self.offered);
         self.offer_quietly(rig, head);
-        self.notify(rig);
+        if !self.has_event_index
+            || rig.memory.get_number(self.used + 4 + 8 * u64::from(QUEUE_SIZE), 2) as u64 == entry
+        {
+            self.notifications += 1;
+            self.notify(rig);
+        }
     }
 
     pub fn offer_quietly(&mut self, rig: &mut Rig, head: u16) {
@@ -144,6 +172,9 @@ impl Ring {
         }
         let entry = self.used + 4 + 8 * u64::from(self.reaped % QUEUE_SIZE);
         self.reaped = self.reaped.wrapping_add(1);
+        if self.has_event_index {
+            rig.memory.put(self.available + 4 + 2 * u64::from(QUEUE_SIZE), &self.reaped.to_le_bytes());
+        }
         let head = rig.memory.get_number(entry, 4) as u16;
         let Lent { entries, writable } =
             self.chains.remove(&head).expect("a chain came back that was not out");
