@@ -5,7 +5,7 @@
 //! worker ever had.
 
 /// A block of this size is mapped by itself. No miss needs one.
-const LARGE_BYTES: i32 = 256 << 10;
+pub(crate) const LARGE_BYTES: usize = 256 << 10;
 /// What an arena may keep free at its end, so that an ordinary epoch does not shrink it and grow it again.
 const KEPT_BYTES: i32 = 2 << 20;
 
@@ -14,13 +14,14 @@ pub fn return_large_blocks() {
     // SAFETY: these only change when the allocator asks the host for memory, and when it gives it back.
     #[cfg(target_env = "gnu")]
     unsafe {
-        libc::mallopt(libc::M_MMAP_THRESHOLD, LARGE_BYTES);
+        libc::mallopt(libc::M_MMAP_THRESHOLD, LARGE_BYTES as i32);
         libc::mallopt(libc::M_TRIM_THRESHOLD, KEPT_BYTES);
     }
 }
 
 /// Gives the host every whole page that is free in the heap. What one worker's arena keeps is of no use to another's.
 pub fn return_free_pages() {
+    crate::spare_blocks::free_all();
     // SAFETY: this touches only memory that is free, under the allocator's own locks.
     #[cfg(target_env = "gnu")]
     unsafe {

@@ -17,6 +17,7 @@ mod patterns;
 mod pool;
 mod region;
 mod rows;
+mod spare_blocks;
 mod spill;
 mod table;
 
@@ -30,6 +31,7 @@ pub use line_cache::{Geometry, LineCache, SetFull, tag};
 pub use logs::{BACKLOG_REVIEW_INTERVAL, Log, LogFile};
 pub use pool::{Pool, Usage};
 pub use rows::Rows;
+pub use spare_blocks::{SpareBlocks, keep_spare_blocks};
 pub use spill::{SpillError, SpillFile};
 pub use table::{huge_table, sparse_table};
 

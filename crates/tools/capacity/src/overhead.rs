@@ -35,8 +35,8 @@ const SCOUT_BYTES: u64 = SCOUT_PAGE_BYTES + (5 << 20);
 const TRAIL_BYTES: u64 = 1 << 20;
 /// What policy remembers of each page, to choose between it and its lines.
 const BUDGET_PER_GRAIN_BYTE: u64 = 400;
-/// Three windows of output grow. Each is in the devices and in two checkpoints, and the disks' is copied for the replicas.
-const BYTES_PER_OUTPUT_WINDOW_BYTE: u64 = 3 * 3 + 2;
+/// Three windows of output grow. Each is in two checkpoints, the disks' is copied for the replicas, and spare blocks take two more.
+const BYTES_PER_OUTPUT_WINDOW_BYTE: u64 = 3 * 2 + 3 + 2;
 /// A small node's cut sends most of its cache at once.
 const LEAST_LANE_BYTES: u64 = 64 << 20;
 const BUDGET_PER_LANE_BYTE: u64 = 256;

@@ -30,6 +30,9 @@ use spanvm_control::key_file;
 
 use crate::arguments::{Arguments, Cluster, Command, State};
 
+#[global_allocator]
+static ALLOCATOR: spanvm_memory::SpareBlocks = spanvm_memory::SpareBlocks;
+
 fn main() -> ExitCode {
     let status = run().unwrap_or_else(|error| {
         say(spanvm_job::printable(format!("{error:#}").as_bytes()));

@@ -91,6 +91,7 @@ impl Driver<'_> {
     pub fn heeding(self, mut signals: Signals) -> Self {
         // A client lives for weeks, and each failover gives it new threads.
         spanvm_memory::return_large_blocks();
+        spanvm_memory::keep_spare_blocks(spanvm_board::MAX_FS_PENDING_BYTES * 2);
         let listener = self.notifier.clone();
         thread::spawn(move || signals.forever().for_each(|signal| listener.send(Notice::Signal(signal))));
         self
