@@ -71,7 +71,7 @@ static void *pump_input(void *argument) {
     struct pump *pump = argument;
     char buffer[COPY_BYTES];
     for (;;) {
-        size_t count = read_port(pump->port, buffer, sizeof buffer);
+        size_t count = read_port_fully(pump->port, buffer, sizeof buffer);
         feed_input(pump->pipe, buffer, count);
         pthread_mutex_lock(&input_lock);
         input_bytes += count;

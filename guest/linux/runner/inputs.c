@@ -31,8 +31,9 @@ static void receive_file(const char *name, mode_t mode, uint64_t bytes) {
     int fd = open(name, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
     if (fd < 0)
         fail("create", name);
-    while (bytes > 0) {
-        size_t count = read_port(PORT_JOB, buffer, bytes < sizeof buffer ? bytes : sizeof buffer);
+    for (bytes -= receive_large_input(fd, name, bytes); bytes > 0;) {
+        size_t count = bytes < sizeof buffer ? bytes : sizeof buffer;
+        receive_exactly(buffer, count);
         if (!write_all(fd, buffer, count))
             fail("write", name);
         bytes -= count;

@@ -4,15 +4,18 @@
 #include <fcntl.h>
 #include <glob.h>
 #include <libgen.h>
+#include <poll.h>
 #include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/param.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include "runner.h"
 
-enum { RETRY_US = 10000 };
+enum { RETRY_US = 10000, PORT_PAGE_BYTES = 4096, MOST_PARTS = 64 };
 
 int ports[PORT_STDERR + 1] = {-1, -1, -1, -1};
 static bool is_visit, has_shell;
@@ -89,9 +92,26 @@ bool write_all(int fd, const void *bytes, size_t count) {
     return true;
 }
 
-static void receive_exactly(void *buffer, size_t count) {
-    for (size_t done = 0; done < count;)
-        done += read_port(PORT_JOB, (char *)buffer + done, count - done);
+// A port gives a page at most for each read, or for each part of a vector, which goes on for as long as its parts are filled.
+void receive_exactly(void *buffer, size_t count) {
+    for (char *next = buffer, *end = next + count; next < end;) {
+        struct iovec parts[MOST_PARTS];
+        int used = 0;
+        for (char *start = next; start < end && used < MOST_PARTS; start += PORT_PAGE_BYTES)
+            parts[used++] = (struct iovec){start, MIN(PORT_PAGE_BYTES, end - start)};
+        ssize_t filled = readv(ports[PORT_JOB], parts, used);
+        next += filled > 0 ? (size_t)filled : read_port(PORT_JOB, next, end - next);
+    }
+}
+
+// Reads at least one byte, and then whatever else has come.
+size_t read_port_fully(enum port port, char *buffer, size_t capacity) {
+    struct pollfd waiting = {.fd = ports[port], .events = POLLIN};
+    size_t count = 0;
+    do
+        count += read_port(port, buffer + count, capacity - count);
+    while (count < capacity && poll(&waiting, 1, 0) == 1 && waiting.revents & POLLIN);
+    return count;
 }
 
 static char *receive_string(size_t count) {
@@ -115,26 +135,31 @@ void free_record(struct record record) {
     free(record.data);
 }
 
-// The caller sets header.data_bytes. A record is one write, since each write costs an interrupt.
-void send_record(struct header header, const char *name, const void *data) {
-    static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
-    static char buffer[sizeof header + MAX_NAME_BYTES + MAX_DATA_BYTES];  // guarded by lock
-
+// Writes a record's header and name, and returns the place for its data. The caller sets header.data_bytes.
+char *begin_record(char *start, struct header header, const char *name) {
     header.name_bytes = strlen(name);
     if (header.name_bytes > MAX_NAME_BYTES) {
         errno = ENAMETOOLONG;
         fail("send", name);
     }
+    return mempcpy(mempcpy(start, &header, sizeof header), name, header.name_bytes);
+}
+
+// Sends whole records. Each write costs an exit, so they should be many.
+void send_records(const char *start, const char *end) {
+    static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
     pthread_mutex_lock(&lock);
-    char *end = mempcpy(buffer, &header, sizeof header);
-    end = mempcpy(end, name, header.name_bytes);
-    end = mempcpy(end, data, header.data_bytes);
-    if (!write_all(ports[PORT_JOB], buffer, end - buffer)) {
+    if (!write_all(ports[PORT_JOB], start, end - start)) {
         if (!is_visit)
             perror("runner: cannot write to the job port");
         exit(1);
     }
     pthread_mutex_unlock(&lock);
+}
+
+void send_record(struct header header, const char *name, const void *data) {
+    char buffer[MAX_RECORD_BYTES];
+    send_records(buffer, mempcpy(begin_record(buffer, header, name), data, header.data_bytes));
 }
 
 // The client stops the guest when it reads this, and keeps its disks. Powering off now could lose the message.

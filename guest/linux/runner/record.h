@@ -52,6 +52,8 @@ struct header {
     uint32_t data_bytes;
 };
 
+enum { MAX_RECORD_BYTES = sizeof(struct header) + MAX_NAME_BYTES + MAX_DATA_BYTES };
+
 // A record that was received. The name and the data each end in a zero, and belong to the receiver.
 struct record {
     struct header header;

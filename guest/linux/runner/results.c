@@ -39,44 +39,9 @@ static size_t landings_bytes;
 static char *restless;
 static size_t restless_count;
 
-static uint64_t mix(uint64_t digest, uint64_t word) {
-    digest = (digest ^ word) * 0x9e3779b97f4a7c15;
-    return digest << 29 | digest >> 35;
-}
-
 static void send_close(const char *name, const struct stat *file, uint64_t digest) {
     struct header header = {.kind = CLOSE, .mode = file->st_mode, .number = digest, .data_bytes = sizeof file->st_mtim};
     send_record(header, name, &file->st_mtim);
-}
-
-// Returns the digest of a file's first `bytes`, which becomes their true count. With a `name`, it sends them too.
-// Only the last piece is short, as `record::digest` on the host expects.
-static uint64_t read_file(FILE *file, const char *path, size_t *bytes, const char *name) {
-    uint64_t words[MAX_DATA_BYTES / 8], digest = 1;
-    size_t offset = 0;
-    rewind(file);
-    for (size_t count = sizeof words; count == sizeof words; offset += count) {
-        count = fread(words, 1, MIN(sizeof words, *bytes - offset), file);
-        if (ferror(file))
-            fail("read", path);
-        memset((char *)words + count, 0, -count % 8);
-        for (size_t index = 0; 8 * index < count; index++)
-            digest = mix(digest, words[index]);
-        digest = mix(digest, count);
-        if (name && count > 0)
-            send_record((struct header){.kind = DATA, .number = offset, .data_bytes = count}, name, words);
-    }
-    *bytes = offset;
-    return digest | 1;
-}
-
-// Zero if it cannot be opened.
-uint64_t digest_file(const char *path) {
-    FILE *file = fopen(path, "re");
-    uint64_t digest = file ? read_file(file, path, &(size_t){SIZE_MAX}, NULL) : 0;
-    if (file)
-        fclose(file);
-    return digest;
 }
 
 static bool is_made_as_it_is_read(FILE *file) {

@@ -7,6 +7,7 @@
 #include <dirent.h>
 #include <stdbool.h>
 #include <stdio.h>
+#include <stdio.h>
 #include <sys/stat.h>
 #include <sys/types.h>
 #include <time.h>
@@ -70,9 +71,13 @@ void open_ports(void);
 void fail_on_console(void);
 void use_socket(int socket);
 size_t read_port(enum port port, void *buffer, size_t capacity);
+size_t read_port_fully(enum port port, char *buffer, size_t capacity);
+void receive_exactly(void *buffer, size_t count);
 bool write_all(int fd, const void *bytes, size_t count);
 struct record receive_record(void);
 void free_record(struct record record);
+char *begin_record(char *start, struct header header, const char *name);
+void send_records(const char *start, const char *end);
 void send_record(struct header header, const char *name, const void *data);
 _Noreturn void fail(const char *action, const char *subject);
 
@@ -86,17 +91,23 @@ char *join(const char *folder, const char *name);
 bool advance_date(struct timespec least);
 void *follow_real_time_clock(void *unused);
 
+// large_input.c
+uint64_t receive_large_input(int fd, const char *name, uint64_t bytes);
+
 // inputs.c
 void advance_clock(struct record record);
 void begin_input(const char *path);
 void receive_entry(struct record record);
+
+// contents.c
+uint64_t read_file(FILE *file, const char *path, size_t *bytes, const char *name);
+uint64_t digest_file(const char *path);
 
 // results.c
 void note_landings(struct record *record);
 void send_tree(const char *path);
 void make_results_folder(void);
 uint64_t send_file(const char *path, const char *name, const struct stat *status);
-uint64_t digest_file(const char *path);
 void send_results(void);
 bool has_results(void);
 

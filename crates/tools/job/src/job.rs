@@ -43,6 +43,8 @@ pub(crate) const WORKDIR_FILE: &str = "workdir";
 const MERGED_FILE: &str = "merged";
 /// Half of the least that the guest can hold back, so that it goes on sending during a sync.
 const UNSYNCED_BYTES: u64 = 512 << 10;
+/// Records of data that have come at once are written together, up to so much. The guest can hold back this and the above.
+const JOINED_BYTES: usize = 128 << 10;
 
 /// A job, and the only client of it.
 pub struct Job {
@@ -433,18 +435,20 @@ impl Job {
     }
 
     fn handle_records(&self, unsettled: &mut Vec<u8>) -> Result<(), JobError> {
-        let mut used = 0;
-        while let Some(record) = Record::decode(&unsettled[used..])? {
-            used += record.encoded_bytes();
-            self.handle_record(&record, unsettled.len() - used)
+        let (mut used, mut joined) = (0, Vec::new());
+        while let Some((record, bytes)) =
+            Record::decode_joined(&unsettled[used..], JOINED_BYTES, &mut joined)?
+        {
+            used += bytes;
+            self.handle_record(&record, bytes, unsettled.len() - used)
                 .inspect_err(|_| self.results().into_iter().for_each(Results::unlock))?;
         }
         unsettled.drain(..used);
         Ok(())
     }
 
-    /// So many bytes have arrived after the record already.
-    fn handle_record(&self, record: &Record, following_bytes: usize) -> Result<(), JobError> {
+    /// The record takes so many bytes of the stream, and so many have arrived after it already.
+    fn handle_record(&self, record: &Record, bytes: usize, following_bytes: usize) -> Result<(), JobError> {
         let Progress { mut announced, mut ends, .. } = self.progress();
         if announced == Phase::Running {
             self.follow_out()?;
@@ -493,7 +497,7 @@ impl Job {
             _ => return Err(JobError::Protocol("a record out of turn")),
         }
         self.update(|progress| {
-            progress.settled[Stream::Job.index()] += record.encoded_bytes() as u64;
+            progress.settled[Stream::Job.index()] += bytes as u64;
             // No result is open when the phase changes.
             if progress.announced != announced {
                 progress.replay_from = progress.settled[Stream::Job.index()];

@@ -205,6 +205,27 @@ impl<'a> Record<'a> {
         .concat()
     }
 
+    /// As [`Record::decode`], but data goes on through the records that continue it, within `most_bytes` of the stream.
+    /// Also returns how much of the stream that was.
+    pub(crate) fn decode_joined(
+        bytes: &'a [u8],
+        most_bytes: usize,
+        data: &'a mut Vec<u8>,
+    ) -> Result<Option<(Self, usize)>, JobError> {
+        let Some(first) = Self::decode(bytes)? else { return Ok(None) };
+        let (mut used, near) = (first.encoded_bytes(), &bytes[..bytes.len().min(most_bytes)]);
+        first.data.clone_into(data);
+        while first.kind == Kind::Data
+            && let Some(Ok(Some(next))) = near.get(used..).map(Self::decode)
+            && (next.kind, next.name) == (Kind::Data, first.name)
+            && first.number.checked_add(data.len() as u64) == Some(next.number)
+        {
+            data.extend_from_slice(next.data);
+            used += next.encoded_bytes();
+        }
+        Ok(Some((Self { data, ..first }, used)))
+    }
+
     /// The record from the guest at the start of `bytes`, or `None` if it has not all arrived.
     pub fn decode(bytes: &'a [u8]) -> Result<Option<Self>, JobError> {
         let Some((header, body)) = bytes.split_first_chunk::<HEADER_BYTES>() else { return Ok(None) };

@@ -241,7 +241,10 @@ impl Script {
             self.add_record(record(Kind::Folder));
         } else {
             let version = FileVersion::of(source, metadata)?;
-            self.add_record(Record { number: metadata.len(), ..record(Kind::File) });
+            let file = Record { number: metadata.len(), ..record(Kind::File) };
+            // The guest copies the contents twice as fast if they begin on a word.
+            let padding = (self.len() + file.encoded_bytes() as u64).wrapping_neg() % 8;
+            self.add_record(Record { data: &[0; 8][..padding as usize], ..file });
             self.add(Piece::Contents { path: source.into(), version });
         }
         Ok(())
