@@ -59,3 +59,21 @@ fn an_epoch_that_leaves_a_vcpu_out_never_commits() {
     assert!(timeline.contains("view 2 of [1, 2, 3, 4] starts from epoch 3\n"), "{timeline}");
     assert!(timeline.contains("seed 10: ok"), "{timeline}");
 }
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "only a debug build has planted bugs")]
+fn a_disk_write_that_a_checkpoint_repeats_is_restored_as_it_was() {
+    let passes = |plant: &str| {
+        let mut sim = std::process::Command::new(env!("CARGO_BIN_EXE_spanvm-sim"));
+        sim.env("SPANVM_PLANT", plant).args([
+            "--faults",
+            "survivable",
+            "--work",
+            "exchanging",
+            "--seeds",
+            "24",
+        ]);
+        sim.args(["--threads", "1"]).output().unwrap().status.success()
+    };
+    assert!(passes("") && !passes("shifted-repeat"));
+}

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use spanvm_units::{GuestTime, VcpuId};
 
@@ -17,8 +18,8 @@ use crate::terminal::{Terminal, Transfer};
 use crate::uart::Uart;
 use crate::virtio::{self, Slot};
 use crate::{
-    AccessFault, ClientId, Config, DiskError, DiskRequest, Dma, Event, FsRequest, Halt, MAX_FRAME_BYTES,
-    Mark, Miss, Output, Progress, Request, StreamId,
+    AccessFault, ClientId, Config, DiskError, DiskRequest, Dma, Event, Flow, FsRequest, Halt,
+    MAX_FRAME_BYTES, Mark, Miss, Output, Progress, Request, StreamId,
 };
 
 /// Every device of one guest, and everything on its way in or out.
@@ -197,6 +198,17 @@ impl Board {
         self.outside.mark()
     }
 
+    /// A copy for a checkpoint. It has most of its data in [`Board::shared_buffers`].
+    pub fn save(&mut self) -> Self {
+        self.outside.freeze_streams();
+        self.clone()
+    }
+
+    /// The buffers of data on its way in or out, which never change, and which copies of the board share.
+    pub fn shared_buffers(&self) -> impl Iterator<Item = &Bytes> {
+        self.outside.shared_buffers()
+    }
+
     /// Gives the streams to another client, once that is released.
     pub fn handle_claim(&mut self, client: ClientId) {
         self.outside.client = client;
@@ -234,6 +246,11 @@ impl Board {
     pub fn is_stream_blocked_on_commit(&self, released: &Mark) -> bool {
         let mut outputs = self.outside.streams.iter().map(|stream| &stream.output).zip(released.output);
         outputs.any(|(pipe, released)| pipe.room() == 0 && pipe.len_beyond(released) >= pipe.len() / 4)
+    }
+
+    /// How urgent the next cut is for the data that has come since the last, which had this mark.
+    pub fn flow_since(&self, cut: &Mark) -> Flow {
+        self.outside.flow_since(cut)
     }
 
     /// How many more bytes of output a stream would take now.

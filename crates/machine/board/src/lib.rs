@@ -25,7 +25,7 @@ pub use board::Board;
 pub use config::{Config, DiskConfig};
 pub use dma::{Dma, Miss, Progress};
 pub use outside::{
-    ClientId, DiskError, DiskOp, DiskRequest, FsRequest, MAX_FRAME_BYTES, MAX_FS_PENDING_BYTES,
+    ClientId, DiskError, DiskOp, DiskRequest, Flow, FsRequest, MAX_FRAME_BYTES, MAX_FS_PENDING_BYTES,
     MAX_FS_PENDING_REQUESTS, MAX_FS_REPLY_BYTES, MAX_FS_REQUEST_BYTES, MAX_PENDING_DISK_BYTES, Mark, Output,
     STREAM_BUFFER_BYTES, StreamId,
 };

@@ -3,37 +3,54 @@
 //! Every epoch saves every part afresh. The committed set is kept until the next commit, through any number
 //! of views, since any of them may have to start from it.
 //!
-//! The devices' checkpoint can hold megabytes of disk writes. So a checkpoint comes in pieces, and is put together
-//! in the memory of the one that the last commit has replaced.
+//! The devices' checkpoint can hold megabytes of disk writes and output, which stay in it for several epochs. So a checkpoint
+//! comes in pieces, and a piece may *repeat* a range of the committed one. That range is then shared, and is neither sent nor copied.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
 
 use crate::Violation;
 
 /// Saved state, by the `Part` of the guest that it belongs to.
 #[derive(Debug)]
 pub struct Checkpoints<Part> {
-    staged: BTreeMap<Part, Vec<u8>>,
-    committed: BTreeMap<Part, Vec<u8>>,
-    /// Empty, with room for about as much as they last held.
-    spares: BTreeMap<Part, Vec<u8>>,
+    staged: BTreeMap<Part, Pieces>,
+    committed: BTreeMap<Part, Pieces>,
 }
+
+/// One checkpoint. Each piece has the offset at which it ends.
+#[derive(Debug, Default)]
+struct Pieces(Vec<(usize, Bytes)>);
 
 impl<Part> Default for Checkpoints<Part> {
     fn default() -> Self {
-        Self { staged: BTreeMap::new(), committed: BTreeMap::new(), spares: BTreeMap::new() }
+        Self { staged: BTreeMap::new(), committed: BTreeMap::new() }
     }
 }
 
 impl<Part: Ord> Checkpoints<Part> {
     /// Keeps the next piece of a part, as the epoch that is being staged left it.
-    pub fn stage(&mut self, part: Part, offset: usize, piece: &[u8]) -> Result<(), Violation> {
-        if offset != self.staged.get(&part).map_or(0, Vec::len) {
-            return Err(Violation::MisplacedPiece);
-        }
-        let spare = |part: &Part| self.spares.remove(part).unwrap_or_default();
-        self.staged.entry(part).or_insert_with_key(spare).extend_from_slice(piece);
+    pub fn stage(&mut self, part: Part, offset: usize, piece: impl Into<Bytes>) -> Result<(), Violation> {
+        self.check_place(&part, offset)?;
+        self.staged.entry(part).or_default().push(piece.into());
         Ok(())
+    }
+
+    /// The same for a piece that is this range of the part's committed checkpoint.
+    pub fn repeat(&mut self, part: Part, offset: usize, range: Range<usize>) -> Result<(), Violation> {
+        self.check_place(&part, offset)?;
+        let committed = self.committed.get(&part).filter(|it| !range.is_empty() && range.end <= it.len());
+        let (slices, staged) =
+            (committed.ok_or(Violation::MisplacedPiece)?.slices(range), self.staged.entry(part));
+        slices.fold(staged.or_default(), Pieces::push);
+        Ok(())
+    }
+
+    fn check_place(&self, part: &Part, offset: usize) -> Result<(), Violation> {
+        let is_next = offset == self.staged.get(part).map_or(0, Pieces::len);
+        if is_next { Ok(()) } else { Err(Violation::MisplacedPiece) }
     }
 
     /// The parts that this epoch has left here so far.
@@ -43,11 +60,7 @@ impl<Part: Ord> Checkpoints<Part> {
 
     /// That epoch has committed.
     pub fn commit(&mut self) {
-        self.spares = std::mem::replace(&mut self.committed, std::mem::take(&mut self.staged));
-        for spare in self.spares.values_mut() {
-            spare.shrink_to(2 * spare.len());
-            spare.clear();
-        }
+        self.committed = std::mem::take(&mut self.staged);
     }
 
     /// That epoch will never commit.
@@ -57,7 +70,7 @@ impl<Part: Ord> Checkpoints<Part> {
 
     /// Takes a part from a snapshot.
     pub fn load(&mut self, part: Part, saved: Vec<u8>) {
-        self.committed.insert(part, saved);
+        self.committed.insert(part, Pieces(vec![(saved.len(), saved.into())]));
     }
 
     /// The parts that the last commit left here.
@@ -66,7 +79,27 @@ impl<Part: Ord> Checkpoints<Part> {
     }
 
     /// A part as of the last commit.
-    pub fn committed(&self, part: &Part) -> Option<&[u8]> {
-        self.committed.get(part).map(Vec::as_slice)
+    pub fn committed(&self, part: &Part) -> Option<Vec<u8>> {
+        self.committed.get(part).map(|it| Vec::from_iter(it.0.iter().map(|(_, piece)| &piece[..])).concat())
+    }
+}
+
+impl Pieces {
+    fn len(&self) -> usize {
+        self.0.last().map_or(0, |&(end, _)| end)
+    }
+
+    fn push(&mut self, piece: Bytes) -> &mut Self {
+        self.0.push((self.len() + piece.len(), piece));
+        self
+    }
+
+    fn slices(&self, range: Range<usize>) -> impl Iterator<Item = Bytes> {
+        let from_first = &self.0[self.0.partition_point(|&(end, _)| end <= range.start)..];
+        from_first.iter().map_while(move |(end, piece)| {
+            let start = end - piece.len();
+            (start < range.end)
+                .then(|| piece.slice(range.start.saturating_sub(start)..range.end.min(*end) - start))
+        })
     }
 }

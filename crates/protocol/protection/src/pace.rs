@@ -26,6 +26,8 @@ const LONGEST_EPOCH_IN_EXCHANGE: Duration = Duration::from_millis(250);
 /// these, the guest would have too little time between cuts.
 const SLOW_EXCHANGE_COMMITS: u32 = 2;
 const SHORTEST_SLOW_EPOCH: Duration = Duration::from_millis(50);
+/// A stream's buffers are written over and over, and go home once in each epoch.
+const LONGEST_EPOCH_IN_STREAM: Duration = Duration::from_millis(24);
 const SLOW_STAGING: Duration = Duration::from_millis(500);
 /// Up to this, a limit that is used still creeps up. Or else a few commits that were slow for another reason, as in
 /// a rebuild, would hold it down for good.
@@ -50,6 +52,8 @@ pub enum Awaited {
     InExchange,
     /// The same, where misses are slow. The pages that are being written stay writable there, so a cut costs few.
     InSlowExchange,
+    /// A part of a fast stream does, which has room to go on meanwhile.
+    InStream,
     /// Output does, and the guest can do nothing about it but wait.
     Pressingly,
     /// The guest has stopped for a planned view, so a longer epoch would save nothing.
@@ -115,6 +119,7 @@ impl Pace {
             + match awaited {
                 _ if is_nearly_full => Duration::ZERO,
                 Awaited::Pressingly | Awaited::AtStandstill => SHORTEST_AWAITED_EPOCH,
+                Awaited::InStream => in_passing.min(LONGEST_EPOCH_IN_STREAM),
                 Awaited::InExchange => in_passing.min(LONGEST_EPOCH_IN_EXCHANGE),
                 Awaited::InSlowExchange => {
                     self.awaited_epoch.min(SHORTEST_SLOW_EPOCH.max(self.last_commit * SLOW_EXCHANGE_COMMITS))

@@ -19,10 +19,11 @@ use std::collections::VecDeque;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
-use spanvm_board::{Board, DiskOp, DiskRequest, Dma, Halt, Mark, Miss, Progress, StreamId};
+use spanvm_board::{Board, DiskOp, DiskRequest, Dma, Flow, Halt, Mark, Miss, Progress, StreamId};
 use spanvm_membership::Gate;
 use spanvm_planted::{planted, strikes};
 use spanvm_policy::{Heuristic, Pressure};
+use spanvm_protection::Awaited;
 use spanvm_sync::{Level, Mutex};
 use spanvm_units::{Epoch, GuestTime, PageNumber, output_window_bytes};
 use spanvm_vcpu::VcpuMessage;
@@ -50,6 +51,8 @@ pub(crate) struct Devices {
     exchange_waits: AtomicBool,
     /// Whether it has filled a stream, or follows [a chain of such waits](Pressure).
     pressing_output_waits: AtomicBool,
+    /// Whether it is part of a [stream](Flow::Stream).
+    stream_waits: AtomicBool,
     /// Whether it is the guest's end, so that a longer epoch would gain nothing.
     halt_waits: AtomicBool,
     /// Whether the gate opens with a commit, for those who do not lock the board.
@@ -103,8 +106,15 @@ impl Devices {
             date,
         };
         state.release();
-        let (is_scheduled, pins, output_waits, exchange_waits, pressing_output_waits, halt_waits) =
-            Default::default();
+        let (
+            is_scheduled,
+            pins,
+            output_waits,
+            exchange_waits,
+            pressing_output_waits,
+            stream_waits,
+            halt_waits,
+        ) = Default::default();
         Self {
             awaits_commits: (!is_open).into(),
             state: Mutex::new(Level::Board, state),
@@ -113,6 +123,7 @@ impl Devices {
             output_waits,
             exchange_waits,
             pressing_output_waits,
+            stream_waits,
             halt_waits,
         }
     }
@@ -132,6 +143,16 @@ impl Devices {
     /// Whether output has lately waited for one commit after another.
     pub fn is_output_pressing(&mut self, node: &LocalNode) -> bool {
         self.state.get_mut().pressure.is_pressing(node.now())
+    }
+
+    pub fn stream_waits(&self) -> bool {
+        self.stream_waits.load(SeqCst)
+    }
+
+    /// Whether data has lately come fast, so that the epochs of such a chain are longer.
+    pub fn is_streaming(&mut self) -> bool {
+        let State { board, at_cut, .. } = self.state.get_mut();
+        board.flow_since(at_cut) != Flow::Trickle
     }
 
     pub fn halt_waits(&self) -> bool {
@@ -208,12 +229,17 @@ impl Devices {
 
     /// The board as this epoch leaves it.
     pub fn cut(&mut self, node: &LocalNode) -> Board {
-        (self.output_waits, self.exchange_waits, self.pressing_output_waits, self.halt_waits) =
-            Default::default();
+        (
+            self.output_waits,
+            self.exchange_waits,
+            self.pressing_output_waits,
+            self.stream_waits,
+            self.halt_waits,
+        ) = Default::default();
         let state = self.state.get_mut();
         state.date.catch_up(node, &mut state.board);
         state.at_cut = state.board.mark();
-        state.board.clone()
+        state.board.save()
     }
 
     /// The epoch that was cut last has committed, so its output may leave.
@@ -290,12 +316,13 @@ impl Devices {
             state.released = mark;
             host.wake_clients();
         } else if node.is_protected() && mark != state.at_cut {
-            let (is_pressing, before) = (state.presses(node, &mark), &state.at_cut);
+            let (awaited, before) = (state.how_awaited(node, &mark), &state.at_cut);
             let is_exchange = mark.frames != before.frames || mark.disk_requests != before.disk_requests;
             let raise = |flag: &AtomicBool, is_so: bool| is_so && !flag.swap(true, SeqCst);
             if raise(&self.output_waits, true)
                 | raise(&self.exchange_waits, is_exchange)
-                | raise(&self.pressing_output_waits, is_pressing)
+                | raise(&self.pressing_output_waits, awaited == Awaited::Pressingly)
+                | raise(&self.stream_waits, awaited == Awaited::InStream)
                 | raise(&self.halt_waits, mark.halted && !before.halted)
             {
                 node.cx.alarm.ring_now();
@@ -332,13 +359,18 @@ impl State {
         std::mem::replace(&mut self.released, released) != self.released
     }
 
-    /// The running epoch has output, up to `mark`. Says whether it should end as soon as it can.
-    fn presses(&mut self, node: &LocalNode, mark: &Mark) -> bool {
+    /// The running epoch has output, up to `mark`. Says how soon it should end for that.
+    fn how_awaited(&mut self, node: &LocalNode, mark: &Mark) -> Awaited {
         let (is_blocked, now) = (self.board.is_stream_blocked_on_commit(&self.released), node.now());
         if node.policy.uses(Heuristic::DirtyLimit) {
             let is_waiting = is_blocked || mark.disk_requests != self.at_cut.disk_requests;
             self.pressure.on_output(node.epoch, is_waiting, mark.output.iter().sum(), now);
         }
-        is_blocked || self.pressure.is_pressing(now)
+        match (self.board.flow_since(&self.at_cut), self.pressure.is_pressing(now)) {
+            _ if is_blocked => Awaited::Pressingly,
+            (Flow::Due, _) | (Flow::Trickle, true) => Awaited::Pressingly,
+            (Flow::Stream, _) => Awaited::InStream,
+            (Flow::Trickle, false) => Awaited::InPassing,
+        }
     }
 }

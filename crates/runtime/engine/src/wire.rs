@@ -4,7 +4,7 @@
 //! have reached all three before it looks at the message.
 
 use std::cell::RefCell;
-use std::io::{self, BufWriter, Write};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use spanvm_board::sbi::{Fence, HartSet};
@@ -99,6 +99,8 @@ pub(crate) enum Message<'a> {
     Arrival(VcpuId, #[serde(with = "serde_bytes")] &'a [u8]),
     /// For the sender's backup to keep: the piece that starts at this offset.
     Checkpoint(Part, usize, #[serde(with = "serde_bytes")] &'a [u8]),
+    /// The same for a piece that is this range of the part's last checkpoint.
+    Repeat(Part, usize, Range<usize>),
     /// For the receiver to run, at the start of a view: the next piece, and whether it is the last.
     Restore(Part, #[serde(with = "serde_bytes")] &'a [u8], bool),
     Hint(Hint),
@@ -218,7 +220,7 @@ impl Message<'_> {
             Self::Delegation(_, _, Step::Return(_) | Step::Recall | Step::RunBoosted(_)) => Lane::Urgent,
             Self::Coherence(..) | Self::Lease(..) | Self::Draft(..) | Self::Delegation(..) => Lane::Pages,
             Self::Checkpoint(..) | Self::Arrival(..) | Self::Restore(..) | Self::Move(_) => Lane::Bulk,
-            Self::Hint(Hint::WorkingSet(_)) => Lane::Bulk,
+            Self::Repeat(..) | Self::Hint(Hint::WorkingSet(_)) => Lane::Bulk,
             Self::Hint(_) => Lane::Urgent,
             Self::LinesForHome(..) | Self::LinesForHolder(..) => Lane::Pages,
             Self::ForFarHome(..) | Self::FromFarHome(..) | Self::OwnPages(_) => Lane::Pages,
@@ -292,31 +294,6 @@ impl<'a> Envelope<'a> {
             buffer.clear();
             buffer.shrink_to(KEPT_BUFFER_BYTES);
         });
-    }
-}
-
-/// Encodes something of any size without holding all of it. Each piece is handed over with its offset.
-pub(crate) fn encode_in_pieces(value: &impl Serialize, take: impl FnMut(usize, &[u8])) {
-    let mut pieces = BufWriter::with_capacity(PIECE_BYTES, Pieces { offset: 0, take });
-    postcard::to_io(value, &mut pieces).expect("it is plain data");
-    pieces.flush().expect("every piece is taken");
-}
-
-struct Pieces<F> {
-    offset: usize,
-    take: F,
-}
-
-impl<F: FnMut(usize, &[u8])> Write for Pieces<F> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let piece = &bytes[..bytes.len().min(PIECE_BYTES)];
-        (self.take)(self.offset, piece);
-        self.offset += piece.len();
-        Ok(piece.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
     }
 }
 

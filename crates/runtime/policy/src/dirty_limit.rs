@@ -9,6 +9,8 @@
 
 use spanvm_units::{Epoch, GuestTime};
 
+use crate::Tally;
+
 const MILLISECOND: u64 = GuestTime::TICKS_PER_SECOND / 1000;
 /// Waits form a chain if each begins so soon after the last one's commit.
 const LONGEST_GAP_TICKS: u64 = 50 * MILLISECOND;
@@ -18,6 +20,8 @@ const PRESSING_WAITS: u32 = 3;
 const FLOWING_BYTES: u64 = 1 << 20;
 /// A millisecond or two of staging.
 const SHARE_PAGES: u32 = 128;
+/// A fast stream's epochs are several times as long.
+const STREAMING_SHARE_PAGES: u32 = 4 * SHARE_PAGES;
 /// If the cut is slow to come, a vCPU has another share after this.
 const LONGEST_REST_TICKS: u64 = 50 * MILLISECOND;
 
@@ -69,13 +73,19 @@ impl Pressure {
 }
 
 impl Dirtying {
-    /// A program has begun to write so many pages. It should rest if it `is_limited`, and has had its share.
-    pub fn handle_slice(&mut self, epoch: Epoch, pages: u32, is_limited: bool, now: GuestTime) {
+    /// The limit that follows from an epoch's tally, if any does.
+    pub fn share_pages(tally: &Tally) -> Option<u32> {
+        let pages = if tally.is_streaming { STREAMING_SHARE_PAGES } else { SHARE_PAGES };
+        (tally.is_output_pressing && !tally.is_repairing).then_some(pages)
+    }
+
+    /// A program has begun to write so many pages. It should rest if it has had its share, unless that is zero.
+    pub fn handle_slice(&mut self, epoch: Epoch, pages: u32, share_pages: u32, now: GuestTime) {
         if self.epoch != epoch || self.rests_until.is_some_and(|until| until <= now) {
             *self = Self { epoch, ..Self::default() };
         }
         self.pages = self.pages.saturating_add(pages);
-        if is_limited && self.pages >= SHARE_PAGES {
+        if (1..=self.pages).contains(&share_pages) {
             self.rests_until.get_or_insert(GuestTime(now.0 + LONGEST_REST_TICKS));
         }
     }

@@ -2,7 +2,7 @@
 //! with advice. The others only advise.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use spanvm_sync::Mutex;
@@ -64,8 +64,8 @@ pub struct Policy {
     runahead: Accounts,
     /// Those of all programs.
     line_misses: AtomicU64,
-    /// Whether the [dirty limit](crate::dirty_limit) is in force.
-    limits_dirtying: AtomicBool,
+    /// The pages of a share, while the [dirty limit](crate::dirty_limit) is in force, and else zero.
+    dirty_limit: AtomicU32,
     /// Whether any vCPU is known to have run a program.
     has_booted: AtomicBool,
     /// Whether the vCPUs are spread, or are about to be, since their booting kernel fills memory.
@@ -191,8 +191,7 @@ impl Policy {
         self.working_set.enter_view();
         let graced_since = failed_over_at.filter(|_| self.uses(Heuristic::RecoveryGrace));
         self.grace = graced_since.map(RecoveryGrace::after_failover).unwrap_or_default();
-        (self.urgent, self.requested, self.runahead, self.limits_dirtying, self.is_filling) =
-            Default::default();
+        (self.urgent, self.requested, self.runahead, self.dirty_limit, self.is_filling) = Default::default();
         (self.contested, self.hot_pages) = Default::default();
     }
 
@@ -203,7 +202,7 @@ impl Policy {
 
     /// All nodes' tally of an epoch is known. Rebuilding and seeding make commits slow whatever the guest writes.
     pub fn on_tally(&self, tally: &Tally) {
-        self.limits_dirtying.store(tally.is_output_pressing && !tally.is_repairing, Relaxed);
+        self.dirty_limit.store(Dirtying::share_pages(tally).unwrap_or(0), Relaxed);
         self.has_booted.fetch_or(tally.has_booted, Relaxed);
         self.is_filling.store(self.placer.is_filling(), Relaxed);
         self.grains.has_programs.store(tally.has_booted, Relaxed);
@@ -339,7 +338,7 @@ impl Policy {
 
     /// A slice that began and ended in a program has made so many pages writable.
     pub fn on_program_writes(&self, history: &mut History, epoch: Epoch, pages: u32, now: GuestTime) {
-        history.dirtying.handle_slice(epoch, pages, self.limits_dirtying.load(Relaxed), now);
+        history.dirtying.handle_slice(epoch, pages, self.dirty_limit.load(Relaxed), now);
     }
 
     /// A vCPU is interrupted. Sending an interrupt or a fence counts as being woken from idleness.

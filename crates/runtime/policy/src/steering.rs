@@ -98,6 +98,8 @@ pub struct Tally {
     pub is_repair_awaited: bool,
     /// Whether the output waits for one commit after another.
     pub is_output_pressing: bool,
+    /// Whether it comes fast, so that epochs are longer even so.
+    pub is_streaming: bool,
     /// Whether a disk request or a network frame waited for the commit.
     pub has_exchange: bool,
     /// The most pages that one node wrote.
@@ -223,6 +225,7 @@ impl Tally {
         self.is_repairing |= other.is_repairing;
         self.is_repair_awaited |= other.is_repair_awaited;
         self.is_output_pressing |= other.is_output_pressing;
+        self.is_streaming |= other.is_streaming;
         self.has_exchange |= other.has_exchange;
         self.written_pages = self.written_pages.max(other.written_pages);
         self.pages_to_repair = self.pages_to_repair.saturating_add(other.pages_to_repair);

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::window::Window;
+use super::window::{Flow, Window};
 
 /// The disk data, written or to be read, beyond which the devices take no more requests, unless their window has grown.
 pub const MAX_PENDING_DISK_BYTES: usize = 8 << 20;
@@ -113,6 +113,15 @@ impl DiskQueue {
             && self.bytes + bytes <= self.window.bytes(MAX_PENDING_DISK_BYTES)
     }
 
+    /// Of the requests from this one on. The guest waits for a flush, however much came before it.
+    pub fn flow(&self, from_id: u64) -> Flow {
+        let uncut = || self.pending.range(from_id..).map(|(_, request)| &request.op);
+        match self.window.flow(MAX_PENDING_DISK_BYTES, uncut().map(DiskOp::request_bytes).sum()) {
+            Flow::Stream if uncut().any(|op| *op == DiskOp::Flush) => Flow::Due,
+            flow => flow,
+        }
+    }
+
     pub fn submit(&mut self, disk: usize, op: DiskOp) -> u64 {
         let id = self.next_id;
         self.next_id += 1;
@@ -137,6 +146,14 @@ impl DiskQueue {
         self.bytes = self.bytes + result.bytes() - op.request_bytes() - op.result_bytes();
         self.window.handle_passed(op.request_bytes());
         self.results.push_back(result);
+    }
+
+    pub fn buffers(&self) -> impl Iterator<Item = &Bytes> {
+        let written = self.pending.values().filter_map(|request| match &request.op {
+            DiskOp::Write { data, .. } => Some(data),
+            _ => None,
+        });
+        written.chain(self.results.iter().flat_map(|result| &result.data))
     }
 
     pub fn uncollected(&self) -> usize {

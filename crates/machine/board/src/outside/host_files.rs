@@ -66,6 +66,10 @@ impl FsQueue {
         }
     }
 
+    pub fn buffers(&self) -> impl Iterator<Item = &Bytes> {
+        self.replies.iter().map(|(_, reply)| reply)
+    }
+
     pub fn collect(&mut self) -> Option<(u64, Bytes)> {
         self.replies.pop_front()
     }

@@ -10,6 +10,7 @@ mod host_files;
 mod streams;
 mod window;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use spanvm_units::GuestTime;
 
@@ -23,8 +24,12 @@ pub use host_files::{
 };
 pub use streams::{Output, STREAM_BUFFER_BYTES, StreamId};
 pub(crate) use streams::{Pipe, Stream};
+pub use window::Flow;
 
 use crate::Halt;
+
+/// The client reads stdin only a few times this far beyond a commit.
+const DUE_INPUT_BYTES: u64 = 3 << 19;
 
 /// One life of a client. The one that switches a guest on has the default.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,6 +89,24 @@ impl Outside {
     pub fn handle_time(&mut self, now: GuestTime) {
         self.disks.window.handle_time(now);
         self.streams.iter_mut().for_each(|stream| stream.output.window.handle_time(now));
+    }
+
+    pub fn flow_since(&self, cut: &Mark) -> Flow {
+        let outputs = self.streams.iter().map(|stream| &stream.output).zip(cut.output);
+        let outputs = outputs.map(|(pipe, cut)| pipe.window.flow(STREAM_BUFFER_BYTES, pipe.len_beyond(cut)));
+        let input_bytes =
+            self.stream(StreamId::Stdio).input.end().saturating_sub(cut.input[StreamId::Stdio.index()]);
+        let input = if input_bytes >= DUE_INPUT_BYTES { Flow::Due } else { Flow::Trickle };
+        outputs.fold(input.max(self.disks.flow(cut.disk_requests)), Flow::max)
+    }
+
+    pub fn freeze_streams(&mut self) {
+        self.streams.iter_mut().flat_map(|it| [&mut it.input, &mut it.output]).for_each(Pipe::freeze);
+    }
+
+    pub fn shared_buffers(&self) -> impl Iterator<Item = &Bytes> {
+        let runs = self.streams.iter().flat_map(|it| it.input.frozen_runs().chain(it.output.frozen_runs()));
+        runs.chain(self.disks.buffers()).chain(self.host_files.buffers())
     }
 
     pub fn stream(&self, id: StreamId) -> &Stream {

@@ -13,6 +13,9 @@ use super::window::Window;
 /// The most that one direction of one stream holds, unless its window has grown.
 pub const STREAM_BUFFER_BYTES: usize = 1 << 20;
 
+/// A checkpoint copies a shorter tail, which bounds the number of runs.
+const LEAST_RUN_BYTES: usize = 64 << 10;
+
 /// One of the byte pipes. Only those that exist can be named, even by a peer's message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum StreamId {
@@ -43,7 +46,7 @@ impl StreamId {
 pub struct Output<'a> {
     /// The offset of the first byte. It is beyond the one asked for if the bytes between are gone.
     pub offset: u64,
-    /// The bytes. More may follow them, if the stream holds more than [`STREAM_BUFFER_BYTES`].
+    /// The bytes. More may follow them, in another run.
     pub bytes: &'a [u8],
 }
 
@@ -57,7 +60,7 @@ pub(crate) struct Stream {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Pipe {
     start: u64,
-    /// The older bytes of a window that has grown. A checkpoint shares these, and copies only `tail`.
+    /// The older bytes. A checkpoint shares these, and copies only `tail`.
     runs: VecDeque<Bytes>,
     tail: BytesMut,
     pub(super) window: Window,
@@ -92,6 +95,17 @@ impl Pipe {
             self.runs.push_back(full.freeze());
         }
         self.tail.extend_from_slice(bytes);
+    }
+
+    /// Makes a run of the tail, unless that is short.
+    pub fn freeze(&mut self) {
+        if self.tail.len() >= LEAST_RUN_BYTES {
+            self.runs.push_back(self.tail.split().freeze());
+        }
+    }
+
+    pub fn frozen_runs(&self) -> impl Iterator<Item = &Bytes> {
+        self.runs.iter()
     }
 
     /// Takes what is new and fits of bytes that begin at `offset`, and nothing that would leave a gap.

@@ -10,6 +10,21 @@ use spanvm_units::GuestTime;
 /// A quarter of a second.
 const PERIOD_TICKS: u64 = 250_000_000 / GuestTime::NANOS_PER_TICK;
 
+/// A window of at least this size keeps a stream going through a cut, its commit and its taker.
+const STREAMING_BYTES: usize = 8 << 20;
+const EPOCHS_PER_WINDOW: usize = 4;
+
+/// What the data that waits for the next cut asks of it, from the least to the most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Flow {
+    /// There is little, and so each piece may be waited for.
+    Trickle,
+    /// More is coming, and has room. A longer epoch spreads the cost of its cut.
+    Stream,
+    /// There is so much that the guest would soon have to wait.
+    Due,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Window {
     /// How far it may grow. Zero keeps it at its least.
@@ -21,8 +36,21 @@ pub(crate) struct Window {
 
 impl Window {
     pub fn bytes(&self, least_bytes: usize) -> usize {
-        let passed = self.passed_bytes[0].max(self.passed_bytes[1]);
-        passed.saturating_mul(2).min(self.most_bytes).max(least_bytes)
+        self.wanted_bytes().min(self.most_bytes).max(least_bytes)
+    }
+
+    /// So many of its bytes have come since the last cut.
+    pub fn flow(&self, least_bytes: usize, uncut_bytes: usize) -> Flow {
+        match self.bytes(least_bytes) {
+            ..STREAMING_BYTES => Flow::Trickle,
+            bytes if uncut_bytes >= bytes / EPOCHS_PER_WINDOW => Flow::Due,
+            _ if self.wanted_bytes() >= STREAMING_BYTES => Flow::Stream,
+            _ => Flow::Trickle,
+        }
+    }
+
+    fn wanted_bytes(&self) -> usize {
+        self.passed_bytes[0].max(self.passed_bytes[1]).saturating_mul(2)
     }
 
     pub fn allow(&mut self, most_bytes: usize) {

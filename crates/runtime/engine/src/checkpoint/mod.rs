@@ -4,6 +4,7 @@
 //! for them. It has no log, so the node with the devices counts the nodes that have staged, and says when all have.
 
 mod markers;
+mod pieces;
 mod saved;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,10 +22,12 @@ use spanvm_units::{Epoch, GuestTime, Lane, NodeId, VcpuId};
 use spanvm_vcpu::Part;
 
 use self::markers::Markers;
+pub(crate) use self::pieces::Piece;
+use self::pieces::SentBuffers;
 pub(crate) use self::saved::{InFlight, Saved, SavedState, ShareRecord};
 use crate::node::{Crossing, LocalNode};
 use crate::scheduler::{Rank, Task};
-use crate::wire::{Message, Refused, encode_in_pieces};
+use crate::wire::{Message, PIECE_BYTES, Refused};
 
 pub(crate) struct Checkpoints(Mutex<State>);
 
@@ -68,6 +71,7 @@ pub(crate) struct Demands {
     pub output_waits: bool,
     pub exchange_waits: bool,
     pub is_output_pressing: bool,
+    pub stream_waits: bool,
     pub halt_waits: bool,
     pub is_nearly_full: bool,
 }
@@ -80,6 +84,7 @@ struct State {
     repair: RepairProgress,
     markers: Markers,
     kept: Kept,
+    sent_buffers: SentBuffers,
     /// This node's parts as the cut found them, until all that was in flight to them has come.
     saving: BTreeMap<Part, Saved>,
     cut_at: Duration,
@@ -103,9 +108,16 @@ impl Kept {
         self.parts.load(part, saved);
     }
 
+    fn stage(&mut self, part: Part, offset: usize, piece: Piece) -> Result<(), protection::Violation> {
+        match piece {
+            Piece::New(bytes) => self.parts.stage(part, offset, bytes),
+            Piece::Repeat(range) => self.parts.repeat(part, offset, range),
+        }
+    }
+
     /// All that the last commit has left here.
     fn records(&self) -> Vec<Vec<u8>> {
-        let saved = |part| Some(ShareRecord::Checkpoint(part, self.parts.committed(&part)?.to_vec()));
+        let saved = |part| Some(ShareRecord::Checkpoint(part, self.parts.committed(&part)?));
         let parts = self.parts.parts().copied().filter_map(saved);
         parts.chain([ShareRecord::Time(self.time)]).map(|record| record.encode()).collect()
     }
@@ -128,6 +140,7 @@ impl Checkpoints {
             markers,
             staged_time: kept.time,
             kept,
+            sent_buffers: SentBuffers::default(),
             saving,
             cut_at: now,
             committed_at: now,
@@ -148,7 +161,7 @@ impl Checkpoints {
 
     /// A part as of the last commit, which this node must have.
     pub fn committed(&self, part: Part) -> Vec<u8> {
-        self.0.lock().kept.parts.committed(&part).expect("a source has the part").to_vec()
+        self.0.lock().kept.parts.committed(&part).expect("a source has the part")
     }
 
     /// The parts that this node has as of the last commit.
@@ -197,6 +210,7 @@ impl Checkpoints {
         let awaited = match demands {
             Demands { is_quiescing: true, .. } => Awaited::AtStandstill,
             Demands { is_output_pressing: true, .. } => Awaited::Pressingly,
+            Demands { stream_waits: true, .. } => Awaited::InStream,
             Demands { exchange_waits: true, .. } if node.policy.working_set.is_link_slow() => {
                 Awaited::InSlowExchange
             }
@@ -241,10 +255,10 @@ impl Checkpoints {
     }
 
     /// Keeps a piece of another node's checkpoint.
-    pub fn keep_piece(&self, part: Part, offset: usize, piece: &[u8]) -> Result<(), Refused> {
+    pub fn keep_piece(&self, part: Part, offset: usize, piece: Piece) -> Result<(), Refused> {
         let mut state = self.0.lock();
         state.epochs.staging().ok_or(Refused::Misplaced("a checkpoint before its cut"))?;
-        Ok(state.kept.parts.stage(part, offset, piece)?)
+        Ok(state.kept.stage(part, offset, piece)?)
     }
 
     /// How many pages each shard's repair may have asked for at once.
@@ -354,11 +368,16 @@ impl State {
         for (part, saved) in std::mem::take(&mut self.saving) {
             let host = if let Part::Vcpu(vcpu) = part { node.view.host_of(vcpu) } else { node.view.devices };
             let is_left_out = part == Part::Vcpu(VcpuId(1)) && is_planted_now("unsaved-vcpu", node);
-            for keeper in node.view.keepers_of(host).filter(|_| !is_left_out) {
-                encode_in_pieces(&saved, |offset, piece| match keeper == node.id {
-                    true if self.kept.parts.stage(part, offset, piece).is_ok() => {}
-                    true => node.refuse(node.id, &Refused::NotSavedOnce(part)),
-                    false => node.send(keeper, Message::Checkpoint(part, offset, piece)),
+            if !is_left_out && node.view.keepers_of(host).next().is_some() {
+                self.sent_buffers.encode(&saved, |offset, piece| {
+                    let (mut keepers, is_peer) = (node.view.keepers_of(host), |it: &NodeId| *it != node.id);
+                    node.view
+                        .keepers_of(host)
+                        .filter(is_peer)
+                        .for_each(|it| send_piece(node, it, part, offset, &piece));
+                    if keepers.any(|it| it == node.id) && self.kept.stage(part, offset, piece).is_err() {
+                        node.refuse(node.id, &Refused::NotSavedOnce(part));
+                    }
                 });
             }
             match part {
@@ -414,6 +433,16 @@ impl State {
             }
             out.push(Effect::Commit(epoch));
         }
+    }
+}
+
+fn send_piece(node: &LocalNode, keeper: NodeId, part: Part, offset: usize, piece: &Piece) {
+    match piece {
+        Piece::New(bytes) => (offset..)
+            .step_by(PIECE_BYTES)
+            .zip(bytes.chunks(PIECE_BYTES))
+            .for_each(|(offset, bytes)| node.send(keeper, Message::Checkpoint(part, offset, bytes))),
+        Piece::Repeat(range) => node.send(keeper, Message::Repeat(part, offset, range.clone())),
     }
 }
 

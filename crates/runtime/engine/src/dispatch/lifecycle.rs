@@ -312,6 +312,7 @@ impl Dispatcher {
                 .devices
                 .as_ref()
                 .is_some_and(|it| it.pressing_output_waits() || it.awaits_commits()),
+            stream_waits: self.devices.as_ref().is_some_and(Devices::stream_waits),
             halt_waits: self.devices.as_ref().is_some_and(Devices::halt_waits),
             is_nearly_full: self.memory.is_nearly_full(&self.node),
         };
@@ -414,6 +415,7 @@ impl Dispatcher {
             has_booted: self.node.policy.has_booted(),
             expects_programs,
             is_output_pressing,
+            is_streaming: self.devices.as_mut().is_some_and(Devices::is_streaming),
             has_exchange,
             is_link_slow: self.node.policy.working_set.knows_of_slow_link(),
             is_host_loaded: has_vcpus && self.node.cx.host.is_loaded(),

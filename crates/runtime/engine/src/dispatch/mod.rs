@@ -46,7 +46,7 @@ use self::lifecycle::Restoring;
 pub use self::redo::Replaying;
 pub use self::share::{Share, ShareCursor};
 use crate::backend::{Backend, WorkerContext};
-use crate::checkpoint::{Checkpoints, Event};
+use crate::checkpoint::{Checkpoints, Event, Piece};
 use crate::devices::Devices;
 use crate::memory::{Memory, TemporaryFrames};
 use crate::node::{Crossing, LocalNode};
@@ -160,7 +160,12 @@ impl Dispatcher {
             }
             Message::Committed(_) => Err(Refused::Misplaced("a commit")),
             Message::Arrival(vcpu, saved) => self.handle_arrival(vcpu, postcard::from_bytes(saved)?),
-            Message::Checkpoint(part, offset, piece) => self.checkpoints.keep_piece(part, offset, piece),
+            Message::Checkpoint(part, offset, piece) => {
+                self.checkpoints.keep_piece(part, offset, Piece::New(piece.to_vec().into()))
+            }
+            Message::Repeat(part, offset, range) => {
+                self.checkpoints.keep_piece(part, offset, Piece::Repeat(range))
+            }
             Message::OwnPages(pages) => nearness::handle_own_pages(self, &pages),
             Message::Hint(hint) => prefetch::handle_hint(self, from, hint),
             // A move ends every trip.
