@@ -1,10 +1,12 @@
 //! What a large assembly asks of the guest's kernel and disk, and what its user watches.
 
-use spanvm_acceptance::Sandbox;
+use std::fs;
+
+use spanvm_acceptance::{Sandbox, Signal, guest};
 
 use crate::liveness::serve_metrics;
 use crate::watch::get;
-use crate::{LIMIT, blank_disk, on_host, script, start, succeed, wait_until};
+use crate::{LIMIT, blank_disk, noise, on_host, script, start, strike_devices, succeed, wait_until};
 
 #[test]
 fn kernel_has_huge_pages_io_counts_and_room_for_mappings() {
@@ -51,4 +53,29 @@ fn top_and_the_metrics_show_what_the_guest_has_left() {
     assert!(screen.contains("root disk") && screen.contains("data disk"), "{screen}");
     run.send(b"\n");
     assert_eq!(run.finish(LIMIT).code, Some(0));
+}
+
+/// Both go past the guest's page cache, but for the start of the result and the ends, which fill no megabyte.
+#[test]
+fn large_input_with_zeros_comes_through_a_loss_and_returns_from_the_disk() {
+    let sandbox = Sandbox::new();
+    let mut data = noise((64 << 20) + 12_345);
+    data[(40 << 20) + 7..43 << 20].fill(0);
+    fs::write(sandbox.path("data"), &data).unwrap();
+    let job = "read line; mv data out/; sync; echo 3 >/proc/sys/vm/drop_caches";
+    let mut run = sandbox.start(&mut script(&sandbox, "--nodes 4 --memory 512M --in data --out result", job));
+    let has_started = || fs::read_to_string(sandbox.path("state/streams/started")).is_ok();
+    let used_mib = || on_host(&sandbox, "du -smc state/node*/disks 2>/dev/null | tail -1 | cut -f1");
+    let image_mib: u64 =
+        on_host(&sandbox, &format!("du -Lm {} | cut -f1", guest("linux/rootfs.ext4").display()))
+            .trim()
+            .parse()
+            .unwrap();
+    let is_under_way = || used_mib().trim().parse().is_ok_and(|mib: u64| mib > 3 * (image_mib + 16));
+    wait_until("the input is on its way", || (is_under_way() || has_started()).then_some(()));
+    strike_devices(&sandbox, Signal::KILL);
+    run.send(b"\n");
+    let finished = run.finish(LIMIT);
+    assert_eq!(finished.code, Some(0), "{finished}");
+    assert!(fs::read(sandbox.path("result/data")).unwrap() == data);
 }
