@@ -194,6 +194,11 @@ impl Grains {
         }
     }
 
+    /// A vCPU's program and its kernel take turns at a page, which is a buffer even if it lies among a table's items.
+    pub fn on_buffer(&self, page: PageNumber) {
+        self.set(page, OWN);
+    }
+
     /// A chunk has had a whole page for the sake of a store or two, among many such.
     pub fn on_scattered_write(&self, page: PageNumber) {
         self.regions.handle_item(page);

@@ -96,6 +96,13 @@ impl Peeked {
         footprint.map_or(Words::NONE, |Footprint { read, stored, added }| read | stored | added[0] | added[1])
     }
 
+    /// How many of a page's lines are here, and have been used by a chunk that committed.
+    pub fn committed_lines(&self, page: PageNumber) -> usize {
+        let (word, bit) = filter_bit(page);
+        let lines = page.lines().take_while(|_| self.pages[word] & bit != 0);
+        lines.filter(|&line| self.cache.way_of(line).is_some_and(|way| self.ages[way].was_used)).count()
+    }
+
     /// Drops a page's lines, so that its frame may be used. Says no if the open chunk has used any of them.
     pub fn drop_page(&self, page: PageNumber) -> bool {
         let (word, bit) = filter_bit(page);

@@ -10,6 +10,9 @@ use spanvm_units::{Access, LineNumber, PageNumber, Words};
 use crate::chunker::{Chunker, SIZABLE_INSTRUCTIONS, Sequel};
 use crate::node::LocalNode;
 
+/// The kernel also reads pages of which a program has used a line or two, as that of a futex, and others want those.
+const LEAST_BUFFER_LINES: usize = 8;
+
 /// The open chunk is about to commit these, if it can.
 pub(super) fn note_end(node: &LocalNode, chunker: &mut Chunker, sequel: Sequel, proposals: &Proposals) {
     let Chunker { open, calls, conflicts, .. } = chunker;
@@ -30,8 +33,19 @@ pub(super) fn note_end(node: &LocalNode, chunker: &mut Chunker, sequel: Sequel, 
     }
 }
 
-/// The vCPU's kernel is about to write a page.
-pub(super) fn handle_kernel_write(node: &LocalNode, chunker: &mut Chunker, page: PageNumber) {
+/// The vCPU's kernel has missed a page. One that its chunks have just filled or read is a buffer, however long the laps are.
+pub(super) fn handle_kernel_miss(node: &LocalNode, chunker: &mut Chunker, page: PageNumber, access: Access) {
+    if node.policy.uses(Heuristic::CallLoops) && chunker.lines.committed_lines(page) >= LEAST_BUFFER_LINES {
+        node.count(Count::LoopPages, 1);
+        node.policy.grains.on_buffer(page);
+        chunker.lines.drop_page(page);
+    }
+    if access == Access::Write {
+        handle_kernel_write(node, chunker, page);
+    }
+}
+
+fn handle_kernel_write(node: &LocalNode, chunker: &mut Chunker, page: PageNumber) {
     chunker.lines.drop_page(page);
     if chunker.calls.handle_kernel_write(page) {
         take(node, page);

@@ -276,9 +276,8 @@ impl Slice<'_> {
         if self.state.is_boosted() && policy.is_contested(page) {
             policy.on_urgent_miss(page);
         }
-        if let Some(chunker) = self.state.chunker.as_mut().filter(|_| access == Access::Write && !cpu.is_user)
-        {
-            super::chunk_loop::handle_kernel_write(&guest.node, chunker, page);
+        if let Some(chunker) = self.state.chunker.as_mut().filter(|_| !cpu.is_user) {
+            super::chunk_loop::handle_kernel_miss(&guest.node, chunker, page, access);
         }
         let claim = self.state.claim_for(access, guest.node.epoch);
         let must_wait = if self.state.is_delegated() {
