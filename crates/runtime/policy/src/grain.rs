@@ -387,6 +387,11 @@ impl Grains {
         self.regions.handle_write(page);
     }
 
+    /// That line was not in a run of lines that the chunk used.
+    pub fn on_lone_write(&self, page: PageNumber) {
+        self.regions.handle_lone_write(page);
+    }
+
     /// At a cut, the cache could have so many pages. If that is about enough for all quiet regions, they are copied.
     pub fn on_room(&mut self, pages: usize, switches: Switches) {
         let do_fit = self.regions.only_read_pages() <= pages + pages / 4;

@@ -79,6 +79,13 @@ impl Regions {
         adjust(&region.privacy, |privacy| privacy.saturating_sub(PRIVACY_PER_RECALL));
     }
 
+    /// A chunk has written a line that is in no run. That makes no table, but a table stays one.
+    pub fn handle_lone_write(&self, page: PageNumber) {
+        if self.is_table(page) {
+            self.handle_item(page);
+        }
+    }
+
     pub fn is_table(&self, page: PageNumber) -> bool {
         self.of(page).is_some_and(|region| region.items.load(Relaxed) >= LEAST_ITEMS)
     }

@@ -45,3 +45,39 @@ fn write_recall_or_eviction_ends_the_copying_of_its_region_alone() {
         assert!(!is_copied_at_a_miss(&grains, 100) && is_copied_at_a_miss(&grains, REGION_PAGES + 100));
     }
 }
+
+/// A node that has found its first region to be a table, and then writes it for some seconds as `write` does.
+fn after_writing_table(write: fn(&Grains, PageNumber)) -> Grains {
+    let grains = after_reading(0);
+    (0..48).for_each(|page| grains.on_scattered_write(PageNumber(page)));
+    for second in 2..12 {
+        (0..100).for_each(|page| write(&grains, PageNumber(page)));
+        grains.on_fetches(&[(LineNumber(0), Access::Write); 4096]);
+        grains.on_time(Duration::from_secs(second), false);
+    }
+    grains
+}
+
+fn is_taken_as_own(grains: &Grains, page: u32) -> bool {
+    grains.on_own(PageNumber(page));
+    grains.of(PageNumber(page)) == Grain::Page
+}
+
+#[test]
+fn table_stays_far_for_as_long_as_a_lone_thread_writes_single_lines_of_it() {
+    let grains = after_writing_table(Grains::on_lone_write);
+    assert!(!is_taken_as_own(&grains, 300));
+    assert!(is_taken_as_own(&after_writing_table(Grains::on_far_write), 300));
+
+    (0..100).for_each(|page| grains.on_lone_write(PageNumber(REGION_PAGES + page)));
+    assert!(is_taken_as_own(&grains, REGION_PAGES + 300), "such writes alone make no table");
+}
+
+#[test]
+fn buffer_among_a_tables_items_comes_whole_until_a_rival_wants_it() {
+    let (grains, buffer) = (after_writing_table(Grains::on_lone_write), PageNumber(300));
+    grains.on_buffer(buffer);
+    assert_eq!([buffer, PageNumber(301)].map(|page| grains.of(page)), [Grain::Page, Grain::Line]);
+    grains.on_rivals_recall(buffer);
+    assert_eq!(grains.of(buffer), Grain::Line);
+}

@@ -21,7 +21,7 @@ use spanvm_chunks::Coordinator;
 use spanvm_cpu::{Hart, Links, Planner, Runahead, RunaheadOptions};
 use spanvm_memory::{Frame, PageBytes};
 use spanvm_policy::{Calls, Conflicts, LineStreams};
-use spanvm_units::{Access, LineNumber, PageNumber};
+use spanvm_units::{Access, LINE_BYTES, LineNumber, PageNumber};
 
 pub(crate) use self::peeked::Peeked;
 
@@ -114,6 +114,16 @@ impl NearUndo {
     /// In the order in which they were first written.
     pub fn pages(&self) -> impl ExactSizeIterator<Item = PageNumber> {
         self.0.iter().map(|it| it.0)
+    }
+
+    /// Those of them, but for the first so many, of which at most two lines have changed.
+    pub fn barely_changed_pages(&self, skipped: usize) -> impl Iterator<Item = PageNumber> {
+        let is_barely_changed = |(_, frame, before): &&(_, Frame, PageBytes)| {
+            let now = frame.to_bytes();
+            let lines = std::iter::zip(now.as_chunks::<LINE_BYTES>().0, before.as_chunks().0);
+            lines.filter(|(now, before)| now != before).nth(2).is_none()
+        };
+        self.0.iter().skip(skipped).filter(is_barely_changed).map(|it| it.0)
     }
 
     pub fn is_full(&self) -> bool {
@@ -224,5 +234,21 @@ impl Chunker {
             Some(_) => self.coordinator.awaits_answers(),
             None => !self.coordinator.are_homes_ready(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn page_that_is_filled_or_is_among_the_first_is_not_barely_changed() {
+        let mut undo = NearUndo::default();
+        for (page, lines) in [1, 1, 2, 3, 64].into_iter().enumerate() {
+            let frame = Frame::leak();
+            undo.keep(PageNumber(page as u32), frame);
+            (0..lines).for_each(|line| frame.store::<8>(line * LINE_BYTES + 8, 7));
+        }
+        assert_eq!(Vec::from_iter(undo.barely_changed_pages(1)), [PageNumber(1), PageNumber(2)]);
     }
 }

@@ -96,6 +96,11 @@ impl Peeked {
         footprint.map_or(Words::NONE, |Footprint { read, stored, added }| read | stored | added[0] | added[1])
     }
 
+    /// Whether it has used the lines on both sides of one.
+    pub fn has_used_neighbours(&self, line: LineNumber) -> bool {
+        [-1, 1].iter().all(|&step| !self.used_words(LineNumber(line.0.wrapping_add_signed(step))).is_empty())
+    }
+
     /// How many of a page's lines are here, and have been used by a chunk that committed.
     pub fn committed_lines(&self, page: PageNumber) -> usize {
         let (word, bit) = filter_bit(page);
@@ -237,4 +242,22 @@ fn add_page(filter: &mut [u64; PAGE_FILTER_WORDS], page: PageNumber) {
 #[inline]
 fn content(cache: &LineCache, way: usize) -> LineWords {
     bytemuck::cast(cache.frame(way).to_bytes())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_lines_that_a_committed_chunk_has_used_count_towards_a_buffer() {
+        let (mut peeked, conflicts, page) = (Peeked::new(64), Conflicts::default(), PageNumber(9));
+        let lines = Vec::from_iter(page.lines().take(20));
+        peeked.install_all(lines.iter().map(|&line| (line, &[0; _])), &conflicts);
+        for (used, has_committed) in [(&lines[..5], true), (&lines[5..12], false)] {
+            used.iter().for_each(|&line| assert!(peeked.cache.hit(line, Use::Load, Words::ALL).is_some()));
+            assert_eq!([0, 1].map(|number| peeked.has_used_neighbours(used[number])), [false, true]);
+            peeked.end_chunk(has_committed, true, &conflicts);
+        }
+        assert_eq!([page, PageNumber(10)].map(|page| peeked.committed_lines(page)), [5, 0]);
+    }
 }

@@ -120,7 +120,12 @@ impl Chunks<'_> {
         }
         self.release();
         let written = proposals.values().flat_map(|proposal| proposal.changes()).filter(|it| it.writes());
-        written.step_by(SAMPLED_WRITES).skip(1).for_each(|it| node.policy.grains.on_far_write(it.page()));
+        for line in written.step_by(SAMPLED_WRITES).skip(1).map(|it| it.line()) {
+            node.policy.grains.on_far_write(line.page());
+            if !self.chunker().lines.has_used_neighbours(line) {
+                node.policy.grains.on_lone_write(line.page());
+            }
+        }
         let is_empty = proposals.is_empty();
         node.count(Count::VoteTrips, (!is_empty).into());
         self.chunk().stage = Stage::Voting(sequel);

@@ -19,8 +19,8 @@ use crate::dispatch::prefetch;
 const LINES_AFTER_END: usize = 3;
 /// A batch takes a round trip, as a miss does, so links must lead to so many lines.
 const LEAST_LINKED_LINES: usize = 2;
-/// Copying a page for a chunk's undo takes longer than so many instructions on lines.
-const SCATTERED_PAGE_INSTRUCTIONS: u64 = 128;
+/// Copying a page for a chunk's undo, and sending it home at the cut, take longer than so many instructions on lines.
+const SCATTERED_PAGE_INSTRUCTIONS: u64 = 2048;
 /// A stack and the like are among the first so many pages that a chunk writes.
 const HOT_PAGES: usize = 16;
 
@@ -109,13 +109,13 @@ impl Run<'_> {
         Need::Trail(lines)
     }
 
-    /// The chunk must end. If it has no room for more near pages, and has written only a word or two in each, those are a table's.
+    /// The chunk must end. If it has no room for more near pages, those in which it has changed only a line or two are a table's.
     pub(super) fn rent_scattered_pages(&mut self) {
         let (undo, grains) = (&self.bus.undo, &self.bus.guest.node.policy.grains);
         if undo.is_full()
             && self.chunk.instructions() < SCATTERED_PAGE_INSTRUCTIONS * undo.pages().len() as u64
         {
-            undo.pages().skip(HOT_PAGES).for_each(|page| grains.on_scattered_write(page));
+            undo.barely_changed_pages(HOT_PAGES).for_each(|page| grains.on_scattered_write(page));
         }
     }
 
