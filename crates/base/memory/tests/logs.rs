@@ -50,6 +50,38 @@ fn logs_keep_their_meaning_and_their_limit_while_the_writer_compacts_them() {
 }
 
 #[test]
+fn fork_keeps_its_records_while_its_origin_is_compacted_and_dropped() {
+    let logs = LogFile::start(quick_file(), BACKLOG_BYTES).unwrap();
+    let (mut log, mut total) = (Log::new(&logs, BLOCK_BYTES, compact), 0);
+    let mut forks = Vec::new();
+    for number in 1..=1_000_000 {
+        append(&logs, &mut log, number);
+        total += number;
+        if number % 49_999 == 0 {
+            let fork = log.fork();
+            forks.push((if forks.len() % 2 == 0 { fork } else { std::mem::replace(&mut log, fork) }, total));
+        }
+    }
+    drop(log);
+    while logs.shrink_towards(0).unwrap() {}
+    for (fork, total) in forks {
+        assert_eq!(sum(&fork.read().unwrap()), total);
+    }
+}
+
+#[test]
+fn fork_of_a_lost_log_is_lost() {
+    let logs = std::sync::Arc::new(LogFile::default());
+    let mut log = Log::new(&logs, BLOCK_BYTES, compact);
+    logs.set_stuck(true);
+    logs.set_dispensable(true);
+    (0..1000).for_each(|_| push(&mut log, 1));
+    let fork = log.fork();
+    drop(log);
+    assert!(logs.has_lost_a_log() && fork.read().is_err());
+}
+
+#[test]
 fn disk_that_takes_nothing_loses_the_log_and_stops_nobody() {
     let logs =
         LogFile::start(File::options().read(true).write(true).open("/dev/full").unwrap(), BACKLOG_BYTES)

@@ -88,6 +88,7 @@ counts! {
     ShedFrames "shed_frames" "Frames of home pages that were freed because they held only zeros",
     RepairBytesSent "repair_bytes_sent" "Bytes of this node's pages that other nodes have read, to rebuild slabs or fill parity",
     RepairBytesReceived "repair_bytes_received" "Bytes that this node has read for the same purposes",
+    RebuiltPages "rebuilt_pages" "Lost pages that it has rebuilt, other than those of zeros",
     Gatherings "gatherings" "Times that every vCPU moved to this node",
     Groupings "groupings" "Times that the vCPUs moved, so that those of one program were together",
     Loans "loans" "Times that a hart was lent to another node, to run its program there",

@@ -141,7 +141,11 @@ impl View {
         for stripe in &self.stripes {
             let id = stripe.id;
             require!(ids.insert(id), "stripe {id} is listed twice");
-            require!((1..=MAX_STRIPE_WIDTH).contains(&stripe.slabs.len()), "stripe {id} has a bad width");
+            let positions = stripe.slabs.len() + stripe.gaps.count_ones() as usize;
+            require!(
+                !stripe.slabs.is_empty() && positions <= MAX_STRIPE_WIDTH,
+                "stripe {id} has a bad width"
+            );
             require!(stripe.slabs.iter().all(|s| s.0 < self.shape.slabs()), "stripe {id} is outside RAM");
             require!(stripe.is_spread_over(&self.homes), "one node has two parts of stripe {id}");
         }

@@ -3,6 +3,7 @@
 
 mod allowances;
 mod check;
+mod fill;
 mod footprint;
 mod load;
 mod room;
@@ -19,6 +20,7 @@ pub use allowances::{
     line_cache_lines, output_window_bytes, scouts_per_node, translated_code_bytes, useful_scouts,
 };
 pub use check::Violation;
+pub use fill::Fill;
 pub use footprint::{Footprint, Use};
 pub use load::Load;
 pub use room::Room;

@@ -80,6 +80,9 @@ pub struct Stripe {
     pub second_holder: Option<NodeId>,
     /// Whether the parity is complete when the view starts. If not, its holder fills it by reading the slabs.
     pub seeded: bool,
+    /// A bit for each position that a slab has left. The other slabs keep their positions, and so their coefficients.
+    #[serde(default)]
+    pub gaps: u16,
 }
 
 /// How a parity adds up its slabs.
@@ -88,7 +91,7 @@ pub enum Code {
     /// Their XOR: RAID's P.
     #[default]
     Xor,
-    /// Their sum in GF(256), with the n-th slab multiplied by 2 to the power of n: RAID 6's Q.
+    /// Their sum in GF(256), with the slab at position n multiplied by 2 to the power of n: RAID 6's Q.
     Weighted,
 }
 
@@ -103,6 +106,9 @@ pub struct Parity {
     pub holder: NodeId,
     /// How it adds them up.
     pub code: Code,
+    /// The stripe's [gaps](Stripe::gaps).
+    #[serde(default)]
+    pub gaps: u16,
 }
 
 /// How a slab comes to a new home: out of a parity that the new home holds.
@@ -262,8 +268,17 @@ impl Stripe {
 
     /// Its parities, the XOR first.
     pub fn parities(&self) -> impl Iterator<Item = Parity> {
-        let parity = |(holder, code)| Parity { stripe: self.id, slabs: self.slabs.clone(), holder, code };
+        let Self { id: stripe, ref slabs, gaps, .. } = *self;
+        let parity = move |(holder, code)| Parity { stripe, slabs: slabs.clone(), holder, code, gaps };
         self.holders().zip(Code::ALL).map(parity)
+    }
+
+    /// Takes out the slabs that a rule picks, and leaves gaps.
+    pub fn remove_slabs(&mut self, is_picked: impl Fn(SlabId) -> bool) {
+        for (&slab, position) in self.slabs.iter().zip(positions(self.gaps)) {
+            self.gaps |= u16::from(is_picked(slab)) << position;
+        }
+        self.slabs.retain(|&slab| !is_picked(slab));
     }
 
     /// Whether its slabs and its parities would all be on different nodes, given these homes.
@@ -273,14 +288,28 @@ impl Stripe {
     }
 }
 
+impl Parity {
+    /// The power of 2 by which it multiplies a slab, if it covers that.
+    pub fn exponent_of(&self, slab: SlabId) -> Option<u32> {
+        let (_, position) = self.slabs.iter().zip(positions(self.gaps)).find(|it| *it.0 == slab)?;
+        Some(if self.code == Code::Weighted { position } else { 0 })
+    }
+}
+
+fn positions(gaps: u16) -> impl Iterator<Item = u32> {
+    (0..u16::BITS).filter(move |position| gaps >> position & 1 == 0)
+}
+
 impl View {
-    /// The view with only the stripes that a member has a part in, which in a large cluster are few.
+    /// The view with only the stripes that a member has a part in, or may be read for. In a large cluster those are few.
     #[must_use]
     pub fn with_stripes_of(&self, node: NodeId) -> Self {
         let is_home = |slab: &SlabId| self.homes[slab.index()] == node;
         let mut view = self.clone();
-        view.stripes
-            .retain(|stripe| stripe.holders().any(|it| it == node) || stripe.slabs.iter().any(is_home));
+        view.stripes.retain(|stripe| {
+            let may_have_base = !stripe.seeded && !self.degraded.is_empty();
+            may_have_base || stripe.holders().any(|it| it == node) || stripe.slabs.iter().any(is_home)
+        });
         view
     }
 

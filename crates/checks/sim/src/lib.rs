@@ -183,6 +183,8 @@ pub struct Coverage {
     pub outlived_pairs: u64,
     /// Views that went on with a rebuild which the view before had left unfinished.
     pub resumed_rebuilds: u64,
+    /// New parities that began as copies of spare ones.
+    pub copied_parities: u64,
     /// Views that rebuilt two slabs of one stripe.
     pub double_rebuilds: u64,
     /// Runs that lost two nodes at once, and rightly never finished.
@@ -287,6 +289,7 @@ impl std::ops::AddAssign for Coverage {
         self.lost_pairs += other.lost_pairs;
         self.outlived_pairs += other.outlived_pairs;
         self.resumed_rebuilds += other.resumed_rebuilds;
+        self.copied_parities += other.copied_parities;
         self.double_rebuilds += other.double_rebuilds;
         self.frozen_for_good += other.frozen_for_good;
     }

@@ -381,6 +381,7 @@ impl World {
         self.coverage.resumed_rebuilds +=
             u64::from(view.inheritances.iter().any(|it| self.view.inheritances.contains(it)));
         self.coverage.views += 1;
+        self.coverage.copied_parities += view.fills().filter(|fill| fill.base.is_some()).count() as u64;
         self.coverage.rebuilds += u64::from(view.inheritances.iter().any(|slab| slab.from.slabs.len() > 1));
         let has_lost_member = view.members.len() < self.view.members.len();
         self.power.redundant_from.take_if(|_| has_lost_member || view.members.len() < MIN_PROTECTED_MEMBERS);

@@ -126,6 +126,7 @@ impl Batch {
                 holder: homes[slab.index()],
                 second_holder: None,
                 seeded: false,
+                gaps: 0,
             });
             next_stripe = next_stripe.next();
         }

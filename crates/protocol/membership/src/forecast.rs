@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use spanvm_units::{MIN_PROTECTED_MEMBERS, Member, NodeId, Room, Stripe, View};
+use spanvm_units::{MIN_PROTECTED_MEMBERS, Member, NodeId, Room, View};
 
 use crate::planner::Planner;
 use crate::stripes::leaves_ample_room;
@@ -138,21 +138,11 @@ fn lose(planner: &mut Planner, view: &View, lost: NodeId) -> View {
 
 /// The most that a member sends or receives to make a view whole.
 fn busiest_link_pages(view: &View) -> u64 {
-    let rebuilt =
-        view.inheritances.iter().map(|inheritance| (inheritance.from.clone(), Some(inheritance.slab)));
-    let seeded = view
-        .stripes
-        .iter()
-        .filter(|stripe| !stripe.seeded)
-        .flat_map(Stripe::parities)
-        .map(|parity| (parity, None));
     let (mut sent, mut received) = (BTreeMap::<NodeId, u64>::new(), BTreeMap::<NodeId, u64>::new());
-    for (parity, lost) in rebuilt.chain(seeded) {
-        for &slab in parity.slabs.iter().filter(|&&slab| Some(slab) != lost) {
-            let pages = u64::from(view.shape.pages_in(slab));
-            *sent.entry(view.homes[slab.index()]).or_default() += pages;
-            *received.entry(parity.holder).or_default() += pages;
-        }
+    for (slab, reader) in view.rebuilding_reads().into_iter().chain(view.filling_reads()) {
+        let pages = u64::from(view.shape.pages_in(slab));
+        *sent.entry(view.homes[slab.index()]).or_default() += pages;
+        *received.entry(reader).or_default() += pages;
     }
     sent.into_values().chain(received.into_values()).max().unwrap_or(0)
 }

@@ -90,7 +90,7 @@ impl<'a> Striper<'a> {
             taken.push(holder);
             let second_holder = has_second
                 .then(|| columns.take_holder(&taken, Code::Weighted, slabs[0], |it| seconds.contains(&it)));
-            stripes.push(Stripe { id: *next_id, slabs, holder, second_holder, seeded: false });
+            stripes.push(Stripe { id: *next_id, slabs, holder, second_holder, seeded: false, gaps: 0 });
             *next_id = next_id.next();
         }
         if self.shape.tolerance.logs_parity() {

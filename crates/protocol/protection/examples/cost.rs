@@ -158,6 +158,7 @@ fn home_stores(pool: &Arc<Pool>, second_parity: Option<Medium>) -> [HomeStore; 3
     };
     let mut view = first_view(shape, NODES.map(member).into()).expect("it fits");
     view.stripes = vec![Stripe {
+        gaps: 0,
         id: StripeId(0),
         slabs: vec![SlabId(0)],
         holder: NODES[1],

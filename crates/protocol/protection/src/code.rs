@@ -3,7 +3,7 @@
 //! Adding is XOR, so adding a term to a sum and taking it out are the same operation.
 
 use spanvm_memory::{Frame, LineBytes};
-use spanvm_units::{Code, LINE_BYTES, PAGE_BYTES};
+use spanvm_units::{LINE_BYTES, PAGE_BYTES, Parity, SlabId};
 
 /// An element of the field, by which bytes are multiplied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -12,12 +12,9 @@ pub(crate) struct Factor(pub u8);
 impl Factor {
     pub const ONE: Self = Self(1);
 
-    /// The coefficient of the slab at a position in its stripe.
-    pub fn of(code: Code, position: usize) -> Self {
-        match code {
-            Code::Xor => Self::ONE,
-            Code::Weighted => Self((0..position).fold(1, |power, _| double(power))),
-        }
+    /// The coefficient of a slab in a parity, which is zero unless that covers it.
+    pub fn of(parity: &Parity, slab: SlabId) -> Self {
+        Self(parity.exponent_of(slab).map_or(0, |exponent| (0..exponent).fold(1, |power, _| double(power))))
     }
 
     pub fn plus(self, other: Self) -> Self {

@@ -95,6 +95,17 @@ impl Column {
         }
     }
 
+    /// Gives an empty row the content of another column's. Returns how many pages it has copied.
+    pub fn copy_row(&mut self, from: &Self, row: usize, pool: &Pool) -> usize {
+        assert!(self.get(row).is_none(), "a row is copied over another");
+        let Some(frame) = from.get(row) else { return 0 };
+        match pool.is_pattern(frame) {
+            true => *self.slot(row) = Some(frame),
+            false => self.touch(row, pool).copy_from(frame),
+        }
+        1
+    }
+
     /// How many rows there are from `row` on, up to the last that has had a frame.
     pub fn rows_from(&self, row: usize) -> usize {
         self.0.len().saturating_sub(row)

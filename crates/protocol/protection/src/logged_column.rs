@@ -82,6 +82,14 @@ impl LoggedColumn {
         }
     }
 
+    /// Gives a row's empty bin the content of another column's. Returns about how many pages it has copied.
+    pub fn fork_bin(&mut self, from: &Self, row: usize) -> usize {
+        let bin = &mut self.bins[row / BIN_ROWS];
+        assert!(bin.is_none(), "a bin is copied over another");
+        *bin = from.bins[row / BIN_ROWS].as_ref().map(|bin| Bin { log: bin.log.fork(), ..*bin });
+        bin.as_ref().map_or(0, |_| self.block_bytes / PAGE_BYTES)
+    }
+
     /// The rows of a row's bin, in order, unless its log is lost.
     pub fn rows_beside(&self, row: usize) -> Option<Vec<(usize, Delta)>> {
         let mut rows = Vec::new();

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use spanvm_memory::{Pool, prefetch};
-use spanvm_planted::strikes;
-use spanvm_units::{Epoch, PageNumber, Parity, SlabId, StripeId};
+use spanvm_planted::{planted, strikes};
+use spanvm_units::{Epoch, Fill, PageNumber, Parity, SlabId, StripeId};
 
 use crate::code::Factor;
 use crate::column::Grid;
@@ -30,6 +30,8 @@ pub(crate) struct Parities {
     pub sums: FxHashMap<StripeId, Sum>,
     /// Where each slab's changes go. A stripe that has been dropped stays, since its changes may be on their way.
     terms: FxHashMap<SlabId, Vec<(StripeId, Term)>>,
+    /// The parities that are being filled from a base. Their terms are the base's and the differences, until they are complete.
+    derived: FxHashMap<StripeId, Parity>,
     pub committed: Epoch,
     /// One epoch's messages, and the form and length of each.
     waiting: Tape,
@@ -45,8 +47,8 @@ enum Form {
 
 impl Parities {
     pub fn new(grid: Grid, pool: Arc<Pool>) -> Self {
-        let (sums, terms, committed, waiting, messages, are_due) = Default::default();
-        Self { grid, pool, sums, terms, committed, waiting, messages, are_due }
+        let (sums, terms, derived, committed, waiting, messages, are_due) = Default::default();
+        Self { grid, pool, sums, terms, derived, committed, waiting, messages, are_due }
     }
 
     /// Drops what has not committed, and gives up every sum.
@@ -56,15 +58,47 @@ impl Parities {
         self.waiting.clear(&self.pool);
         self.messages.clear();
         self.terms.clear();
+        self.derived.clear();
         self.committed = committed;
         std::mem::take(&mut self.sums)
     }
 
     pub fn hold(&mut self, parity: &Parity, sum: Sum) {
-        for (slab, term) in Term::all_of(parity) {
-            self.terms.entry(slab).or_default().push((parity.stripe, term));
-        }
+        self.add_terms(parity.stripe, Term::all_of(parity));
         self.sums.insert(parity.stripe, sum);
+    }
+
+    pub fn hold_empty(&mut self, fill: &Fill) {
+        let stripe = fill.parity.stripe;
+        self.add_terms(stripe, Term::all_to_read(fill));
+        if let Some(base) = fill.base {
+            if !planted("copy-misses-deltas") {
+                self.add_terms(stripe, Term::all_copied(base));
+            }
+            self.derived.insert(stripe, fill.parity.clone());
+        }
+        self.sums.insert(stripe, Sum::empty(fill, self.grid));
+    }
+
+    /// Goes on with [`Sum::copy_from`]. Returns the next row, unless none is left.
+    pub fn copy(&mut self, stripe: StripeId, base: StripeId, row: usize, pages: &mut usize) -> Option<usize> {
+        let [Some(sum), Some(base)] = self.sums.get_disjoint_mut([&stripe, &base]) else {
+            panic!("the base of stripe {stripe} has gone before it was copied")
+        };
+        Some(sum.copy_from(base, row, pages, &self.pool)).filter(|&row| row < self.grid.rows())
+    }
+
+    /// Every row of a parity has all that it wanted.
+    pub fn finish(&mut self, stripe: StripeId) {
+        self.sums.get_mut(&stripe).expect("a parity outlives its repair").finish();
+        if let Some(parity) = self.derived.remove(&stripe) {
+            self.terms.values_mut().for_each(|terms| terms.retain(|(id, _)| *id != stripe));
+            self.add_terms(stripe, Term::all_of(&parity));
+        }
+    }
+
+    fn add_terms(&mut self, stripe: StripeId, terms: impl Iterator<Item = (SlabId, Term)>) {
+        terms.for_each(|(slab, term)| self.terms.entry(slab).or_default().push((stripe, term)));
     }
 
     /// Takes these slabs' changes even if no sum here includes them.
@@ -72,10 +106,18 @@ impl Parities {
         slabs.for_each(|slab| _ = self.terms.entry(slab).or_default());
     }
 
-    /// A slab's part in a stripe whose parity is here.
+    /// A slab's part in a stripe whose parity is here. If that has a base too, this is the part that is read.
     pub fn term(&self, stripe: StripeId, slab: SlabId) -> Option<Term> {
         let terms = self.terms.get(&slab).filter(|_| self.sums.contains_key(&stripe))?;
         terms.iter().find_map(|&(id, term)| (id == stripe).then_some(term))
+    }
+
+    /// A slab's parts in the new parities that can take more now. One on a disk that is behind cannot.
+    pub fn filling_terms(&self, slab: SlabId) -> impl Iterator<Item = (StripeId, Term)> {
+        let takes_more =
+            |sum: &Sum| sum.is_filling() && !(sum.logged.is_some() && self.pool.logs().is_behind());
+        let terms = self.terms.get(&slab).into_iter().flatten().copied();
+        terms.filter(move |(stripe, _)| self.sums.get(stripe).is_some_and(takes_more))
     }
 
     pub fn stage_pages(&mut self, changes: &Changes) -> Result<(), Violation> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
 use spanvm_planted::strikes;
-use spanvm_units::{NodeId, PageNumber, SlabId, StripeId, View};
+use spanvm_units::{NodeId, PageNumber, SlabId, View};
 
 use crate::column::Grid;
 use crate::piece::Piece;
@@ -32,16 +32,15 @@ pub(crate) enum Standing {
 #[derive(Debug)]
 struct Sink {
     holder: NodeId,
-    stripe: StripeId,
     standing: Standing,
-    /// How many rows its holder has read.
-    read_rows: usize,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Sinks {
     /// In the order of their holders.
     by_slab: FxHashMap<SlabId, Vec<Sink>>,
+    /// For each slab and each node that reads it only for new parity, the first row that the node has yet to read.
+    unread: FxHashMap<(SlabId, NodeId), usize>,
     /// The home itself, if it keeps a redo log.
     pub log: Option<NodeId>,
 }
@@ -57,40 +56,40 @@ pub(crate) struct Unsent {
 impl Sinks {
     pub fn of(view: &View, home: NodeId) -> Self {
         let mut sinks = FxHashMap::<SlabId, Vec<Sink>>::default();
-        let mut add = |stripe, slabs: &[SlabId], holder, standing| {
+        let mut add = |slabs: &[SlabId], holder, standing| {
             for &slab in slabs.iter().filter(|slab| view.homes[slab.index()] == home && holder != home) {
-                sinks.entry(slab).or_default().push(Sink { holder, stripe, standing, read_rows: 0 });
+                sinks.entry(slab).or_default().push(Sink { holder, standing });
             }
         };
         for stripe in &view.stripes {
             let standing = if stripe.seeded { Standing::Seeded } else { Standing::New };
-            stripe.holders().for_each(|holder| add(stripe.id, &stripe.slabs, holder, standing));
+            stripe.holders().for_each(|holder| add(&stripe.slabs, holder, standing));
         }
         for parity in view.degraded.iter().chain(view.inheritances.iter().map(|it| &it.from)) {
-            add(parity.stripe, &parity.slabs, parity.holder, Standing::Degraded);
+            add(&parity.slabs, parity.holder, Standing::Degraded);
         }
         sinks.values_mut().for_each(|sinks| sinks.sort_by_key(|sink| sink.holder));
-        Self { by_slab: sinks, log: None }
+        let reads = view.filling_reads().into_iter().filter(|(slab, _)| view.homes[slab.index()] == home);
+        Self { by_slab: sinks, unread: reads.map(|read| (read, 0)).collect(), log: None }
     }
 
     pub fn forget(&mut self, standing: Standing) {
         let sinks = self.by_slab.values_mut().flatten().filter(|sink| sink.standing == standing);
         sinks.for_each(|sink| sink.standing = Standing::Dropped);
+        // The repair is over, or its new parities are given up.
+        self.unread.clear();
     }
 
-    pub fn contains(&self, slab: SlabId, stripe: StripeId, holder: NodeId) -> bool {
-        self.by_slab.get(&slab).into_iter().flatten().any(|it| (it.stripe, it.holder) == (stripe, holder))
+    pub fn contains(&self, slab: SlabId, holder: NodeId) -> bool {
+        self.by_slab.get(&slab).into_iter().flatten().any(|it| it.holder == holder)
     }
 
-    pub fn handle_read(&mut self, slab: SlabId, stripe: StripeId, holder: NodeId, rows: usize) {
-        let sinks = self.by_slab.get_mut(&slab).into_iter().flatten();
-        sinks.filter(|it| (it.stripe, it.holder) == (stripe, holder)).for_each(|sink| sink.read_rows = rows);
+    pub fn handle_read(&mut self, slab: SlabId, holder: NodeId, rows: usize) {
+        self.unread.entry((slab, holder)).and_modify(|unread| *unread = rows.max(*unread));
     }
 
-    /// For each new parity of each slab, the first row that its holder has yet to read.
     pub fn unread(&self) -> impl Iterator<Item = (SlabId, usize)> {
-        let all = self.by_slab.iter().flat_map(|(&slab, sinks)| sinks.iter().map(move |sink| (slab, sink)));
-        all.filter(|(_, sink)| sink.standing == Standing::New).map(|(slab, sink)| (slab, sink.read_rows))
+        self.unread.iter().map(|(&(slab, _), &row)| (slab, row))
     }
 
     /// A node with several parities of a slab is sent each change once, and applies it to all of them.

@@ -46,8 +46,14 @@ impl Cluster {
         let mut view = spanvm_membership::first_view(SHAPE, NODES.map(member).into()).unwrap();
         let slabs = vec![SlabId(0), SlabId(1)];
         view.homes = NODES[..HOLDER].into();
-        view.stripes =
-            vec![Stripe { id: StripeId(0), slabs, holder: NODES[HOLDER], second_holder: None, seeded: true }];
+        view.stripes = vec![Stripe {
+            gaps: 0,
+            id: StripeId(0),
+            slabs,
+            holder: NODES[HOLDER],
+            second_holder: None,
+            seeded: true,
+        }];
         let pool = Arc::new(Pool::new(1024, None).unwrap());
         let mut home_stores =
             NODES.map(|id| HomeStore::new(id, SHAPE, Shard { number: 0, count: 1 }, pool.clone()));

@@ -74,8 +74,14 @@ impl Cluster {
         let mut view = spanvm_membership::first_view(shape, (0..=HOLDER).map(member).collect()).unwrap();
         let slabs = (0..SLABS).map(SlabId).collect();
         view.homes = (0..HOLDER).map(id).collect();
-        view.stripes =
-            vec![Stripe { id: StripeId(0), slabs, holder: id(HOLDER), second_holder: None, seeded: true }];
+        view.stripes = vec![Stripe {
+            gaps: 0,
+            id: StripeId(0),
+            slabs,
+            holder: id(HOLDER),
+            second_holder: None,
+            seeded: true,
+        }];
         let view = Arc::new(view);
         let tuning = Tuning {
             segment_bytes: 64 << 10,

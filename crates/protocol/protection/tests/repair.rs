@@ -78,6 +78,7 @@ impl Cluster {
         let holders = free.choose_multiple(&mut self.rng, 2);
         let (id, slabs) = (StripeId(self.view.id.0), (0..SLABS).map(SlabId).collect());
         self.view.stripes = vec![Stripe {
+            gaps: 0,
             id,
             slabs,
             holder: holders[0],

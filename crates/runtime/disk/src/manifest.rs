@@ -105,16 +105,13 @@ struct SpareParity {
 }
 
 impl From<Parity> for SpareParity {
-    fn from(Parity { stripe, slabs, holder, code }: Parity) -> Self {
+    fn from(Parity { stripe, slabs, holder, code, gaps: _ }: Parity) -> Self {
         Self { stripe, slabs, holder, is_second: code == Code::Weighted }
     }
 }
 
-impl From<SpareParity> for Parity {
-    fn from(SpareParity { stripe, slabs, holder, is_second }: SpareParity) -> Self {
-        Self { stripe, slabs, holder, code: if is_second { Code::Weighted } else { Code::Xor } }
-    }
-}
+/// The gaps of the stripes that have any, degraded or not. They come last.
+type Gaps = BTreeMap<StripeId, u16>;
 
 /// An older share ends before the parts that were added later.
 fn take_if_any<T: DeserializeOwned + Default>(bytes: &[u8]) -> Option<(T, &[u8])> {
@@ -147,12 +144,16 @@ impl Manifest {
             resume,
         };
         let spare = Vec::from_iter(self.view.degraded.iter().cloned().map(SpareParity::from));
+        let whole = self.view.stripes.iter().map(|it| (it.id, it.gaps));
+        let mut gaps = Gaps::from_iter(whole.chain(self.view.degraded.iter().map(|it| (it.stripe, it.gaps))));
+        gaps.retain(|_, gaps| *gaps != 0);
         postcard::to_stdvec(&(
             stored,
             second,
             (self.synced.view, self.synced.count),
             spare,
             tolerance.most_log_pages,
+            gaps,
         ))
         .expect("a manifest can be encoded")
     }
@@ -162,7 +163,9 @@ impl Manifest {
         let (second, rest): (SecondParities, _) = take_if_any(rest)?;
         let ((view, count), rest): ((ViewId, u64), _) = take_if_any(rest)?;
         let (spare, rest): (Vec<SpareParity>, _) = take_if_any(rest)?;
-        let (most_log_pages, _) = take_if_any(rest)?;
+        let (most_log_pages, rest) = take_if_any(rest)?;
+        let (gaps, _): (Gaps, _) = take_if_any(rest)?;
+        let gaps_of = |stripe| gaps.get(&stripe).copied().unwrap_or(0);
         let synced = FlushNumber { view, count };
         let (tolerance, mut holders) =
             (Tolerance { most_log_pages, ..second.tolerance.into() }, second.holders.into_iter());
@@ -174,6 +177,11 @@ impl Manifest {
             holder,
             second_holder: holders.next().flatten(),
             seeded,
+            gaps: gaps_of(id),
+        };
+        let parity = |SpareParity { stripe, slabs, holder, is_second }| {
+            let code = if is_second { Code::Weighted } else { Code::Xor };
+            Parity { stripe, slabs, holder, code, gaps: gaps_of(stripe) }
         };
         let view = View {
             id: stored.id,
@@ -191,7 +199,7 @@ impl Manifest {
             homes: stored.homes,
             stripes: stored.stripes.into_iter().map(stripe).collect(),
             inheritances: Vec::new(),
-            degraded: spare.into_iter().map(Parity::from).collect(),
+            degraded: spare.into_iter().map(parity).collect(),
             hosts: stored.hosts,
             devices: stored.devices,
             replicas: stored.replicas,
@@ -204,5 +212,39 @@ impl Manifest {
             view: view.into(),
             synced,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn gaps_of_whole_and_degraded_stripes_are_kept() {
+        let stripe = |id, gaps| Stripe {
+            id: StripeId(id),
+            slabs: vec![SlabId(id)],
+            holder: NodeId(2),
+            second_holder: Some(NodeId(3)),
+            seeded: true,
+            gaps,
+        };
+        let view = View {
+            id: ViewId(2),
+            shape: Shape::new(1, 192, 3, true),
+            members: Vec::new(),
+            homes: vec![NodeId(1); 3],
+            stripes: vec![stripe(0, 0), stripe(1, 0b11)],
+            inheritances: Vec::new(),
+            degraded: stripe(2, 0b101).parities().skip(1).collect(),
+            hosts: vec![NodeId(1)],
+            devices: NodeId(1),
+            replicas: Vec::new(),
+            backups: BTreeMap::new(),
+            resume: None,
+        };
+        let manifest =
+            Manifest { version: 1, node: NodeId(1), view: view.into(), synced: FlushNumber::default() };
+        assert_eq!(Manifest::decode(&manifest.encode()).unwrap().view, manifest.view);
     }
 }

@@ -30,10 +30,13 @@ struct Space {
     /// The free blocks before the goal, and the rest.
     free: Vec<u32>,
     surplus: BTreeSet<u32>,
+    /// For each block, how many logs have it beside the first.
+    sharers: Vec<u16>,
     ram: Vec<u8>,
 }
 
 /// A block that has been written.
+#[derive(Clone, Copy)]
 pub(super) struct Block {
     number: u32,
     checksum: u32,
@@ -86,6 +89,14 @@ impl Blocks {
             .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "a block does not match its checksum"))
     }
 
+    /// Another log has these blocks too. Each stays in use until all have freed it.
+    pub fn share(&self, blocks: &[Block]) {
+        let mut space = self.space.lock();
+        let length = space.blocks as usize;
+        space.sharers.resize(length, 0);
+        blocks.iter().for_each(|block| space.sharers[block.number as usize] += 1);
+    }
+
     /// They are taken again in the same order, so that neighbours stay together.
     pub fn free(&self, blocks: &mut Vec<Block>) {
         let mut space = self.space.lock();
@@ -111,14 +122,12 @@ impl Blocks {
         !space.free.is_empty() && space.goal.is_some_and(|goal| space.blocks > goal)
     }
 
-    /// Moves a block there, if it is such a one. Says whether it did. After an error the block is where it was.
-    pub fn pack(&self, block: &mut Block) -> io::Result<bool> {
+    /// Copies a block there, if it is such a one.
+    pub fn copy_if_surplus(&self, block: Block) -> io::Result<Option<Block>> {
         if !self.space.lock().is_surplus(block.number) || !self.can_pack() {
-            return Ok(false);
+            return Ok(None);
         }
-        let moved = self.write(&self.read(std::slice::from_ref(block))?)?;
-        self.space.lock().give_back(std::mem::replace(block, moved).number);
-        Ok(true)
+        self.write(&self.read(&[block])?).map(Some)
     }
 
     fn read_ahead(&self, offset: usize, length: usize) {
@@ -147,7 +156,13 @@ impl Space {
     }
 
     fn give_back(&mut self, number: u32) {
-        if self.is_surplus(number) { _ = self.surplus.insert(number) } else { self.free.push(number) }
+        if let Some(sharers @ 1..) = self.sharers.get_mut(number as usize) {
+            *sharers -= 1;
+        } else if self.is_surplus(number) {
+            self.surplus.insert(number);
+        } else {
+            self.free.push(number);
+        }
     }
 
     /// It is never less than the blocks in use.

@@ -105,8 +105,10 @@ struct Shared {
     tail: Mutex<Tail>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Tail {
+    /// The blocks that come before it, for a fork, which must not wait for their lock. A block is freed only after it has left here.
+    blocks: Vec<Block>,
     bytes: Vec<u8>,
     /// The most that the log may take of the file.
     limit_bytes: usize,
@@ -137,9 +139,7 @@ impl LogFile {
         }
         let (logs, mut moved_bytes) = (self.unscrubbed.lock().clone(), 0);
         for log in logs.iter().filter_map(Weak::upgrade) {
-            for block in log.written.lock().iter_mut() {
-                moved_bytes += u64::from(self.blocks.pack(block)?) * self.blocks.block_bytes() as u64;
-            }
+            moved_bytes += (log.pack()? * self.blocks.block_bytes()) as u64;
             if moved_bytes >= SHRINK_STEP_BYTES {
                 break;
             }
@@ -285,7 +285,11 @@ impl Log {
         let block_bytes = if file.blocks.file.is_some() { block_bytes } else { RAM_BLOCK_BYTES };
         let is_the_size = *file.blocks.block_bytes.get_or_init(|| block_bytes) == block_bytes;
         assert!(is_the_size && block_bytes.is_power_of_two(), "a block cannot have {block_bytes} bytes");
-        let (written, tail) = Default::default();
+        Self::with_blocks(file, Vec::new(), compact)
+    }
+
+    fn with_blocks(file: &Arc<LogFile>, blocks: Vec<Block>, compact: Compact) -> Self {
+        let (written, tail) = (Mutex::new(blocks.clone()), Mutex::new(Tail { blocks, ..Tail::default() }));
         let shared = Arc::new(Shared { file: file.clone(), compact, written, tail });
         file.unscrubbed.lock().extend(file.file().map(|_| Arc::downgrade(&shared)));
         Self(shared)
@@ -306,6 +310,20 @@ impl Log {
         if !new_blocks.all(|_| self.0.file.submit(&self.0)) {
             self.0.lose();
         }
+    }
+
+    /// Another log with the same records. The two share what is in the file, so this never waits for the disk.
+    pub fn fork(&self) -> Self {
+        let (Shared { file, compact, .. }, tail) = (&*self.0, self.0.tail.lock());
+        let Tail { blocks, bytes, limit_bytes, is_lost } = tail.clone();
+        file.blocks.share(&blocks);
+        drop(tail);
+        let mut fork = Self::with_blocks(file, blocks, *compact);
+        match is_lost {
+            true => fork.0.lose(),
+            false => fork.append(limit_bytes, |tail| *tail = bytes),
+        }
+        fork
     }
 
     /// All of its records. A log that is lost or damaged is [`io::ErrorKind::InvalidData`].
@@ -361,9 +379,22 @@ impl Shared {
         // Room for the record that will end the next block, so that the tail never doubles.
         let rest = Vec::with_capacity(block_bytes + block_bytes / 3);
         let mut written = self.written.lock();
-        self.replace_start_of_tail(new.len() * block_bytes, rest);
-        written.append(&mut new);
+        written.extend(&new);
+        self.replace_start_of_tail(new.len() * block_bytes, rest, &written);
         outcome
+    }
+
+    /// Moves its blocks that are beyond the file's goal, and says how many it has.
+    fn pack(&self) -> io::Result<usize> {
+        let (mut written, blocks, mut moved) = (self.written.lock(), &self.file.blocks, 0);
+        for (at, block) in written.iter_mut().enumerate() {
+            if let Some(copy) = blocks.copy_if_surplus(*block)? {
+                self.tail.lock().blocks.get_mut(at).into_iter().for_each(|listed| *listed = copy);
+                blocks.free(&mut vec![std::mem::replace(block, copy)]);
+                moved += 1;
+            }
+        }
+        Ok(moved)
     }
 
     /// Afterwards all of the log is in its tail.
@@ -375,7 +406,7 @@ impl Shared {
                 let (tail_bytes, is_lost) = (tail.bytes.len(), tail.is_lost);
                 drop(tail);
                 if !is_lost {
-                    self.replace_start_of_tail(tail_bytes, (self.compact)(&records));
+                    self.replace_start_of_tail(tail_bytes, (self.compact)(&records), &[]);
                 }
             }
             Err(error) => self.lose_to(&error),
@@ -383,11 +414,11 @@ impl Shared {
         self.file.blocks.free(written);
     }
 
-    fn replace_start_of_tail(&self, bytes: usize, mut new: Vec<u8>) {
+    fn replace_start_of_tail(&self, bytes: usize, mut new: Vec<u8>, blocks: &[Block]) {
         let mut tail = self.tail.lock();
         if !tail.is_lost {
             new.extend_from_slice(&tail.bytes[bytes..]);
-            tail.bytes = new;
+            (tail.bytes, tail.blocks) = (new, blocks.to_vec());
         }
     }
 

@@ -75,8 +75,8 @@ pub enum Part {
     /// `full_size_boot_s`
     #[value(alias = "full_size_boot_s")]
     Boot,
-    /// `full_size_pause_s`
-    #[value(alias = "full_size_pause_s")]
+    /// `full_size_pause_s` and `repair_bytes_vs_lost`
+    #[value(alias = "full_size_pause_s", alias = "repair_bytes_vs_lost")]
     FullSize,
     /// `fill_vs_one_machine`
     #[value(alias = "fill_vs_one_machine")]

@@ -215,7 +215,9 @@ impl HomeStore {
     pub fn stage(&mut self, out: &mut Vec<Action>) -> StagedShard {
         self.stage_some(Piece::WHOLE, out);
         self.free_discarded();
-        let is_whole = self.sweep.sources().next().is_none() && self.discarded.is_empty();
+        self.sweep.copy_some(&mut self.parities, self.pool.logs().is_behind());
+        self.continue_sweep(out);
+        let is_whole = self.sweep.is_done() && self.discarded.is_empty();
         StagedShard { is_whole, read_pages: std::mem::take(&mut self.read_pages) }
     }
 

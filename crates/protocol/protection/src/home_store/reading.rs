@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
+use spanvm_planted::planted;
 use spanvm_units::{PageNumber, SlabId, StripeId};
 
 use super::{Action, HomeStore, Message};
@@ -54,7 +55,7 @@ impl HomeStore {
     /// Asks for the reads that there is room for. Call it once the disk is no longer behind.
     pub fn continue_sweep(&mut self, out: &mut Vec<Action>) {
         let is_disk_behind = self.pool.logs().is_behind();
-        while let Some((source, pages)) = self.sweep.poll_read(&mut self.parities.sums, is_disk_behind) {
+        while let Some((source, pages)) = self.sweep.poll_read(&mut self.parities, is_disk_behind) {
             out.push(self.read(source, Purpose::Sweep, pages));
         }
     }
@@ -95,26 +96,32 @@ impl HomeStore {
         self.parities.commit(answer.epoch);
         self.parities.update(Piece::WHOLE);
 
-        let sum = self.parities.sums.get_mut(&stripe).expect("the slab is a term of it");
         if let Some(pages) = answer.pages_at(self.parities.committed) {
-            for (page, content) in pages {
-                let (_, row) = self.grid.locate(page);
-                if sum.wants(row, term) && !content.is_empty() {
-                    sum.add(row, term.factor, content, &self.pool);
-                }
-                self.read_pages += 1;
+            let pages = Vec::from_iter(pages.map(|(page, content)| (self.grid.locate(page).1, content)));
+            self.read_pages += pages.len();
+            let mut takers = vec![(stripe, term)];
+            if answer.read.purpose == Purpose::Sweep && (answer.paired.is_empty() || planted("shared-pair")) {
+                takers.extend(self.sweep.bystanders(stripe, slab, &self.parities));
             }
-            for row in rows.clone() {
-                let is_paired = answer.paired.contains(&self.grid.page(slab, row));
-                if sum.wants(row, term)
-                    && let Some(frame) = sum.handle_added(row, term, is_paired, &self.pool)
-                {
-                    let page = self.grid.page(lost.expect("only a rebuild yields a page"), row);
-                    *self.store.slot(page) = Some(frame);
-                    out.push(Action::Found(page));
+            for (stripe, term) in takers {
+                let sum = self.parities.sums.get_mut(&stripe).expect("the slab is a term of it");
+                for &(row, content) in &pages {
+                    if sum.wants(row, term) && !content.is_empty() {
+                        sum.add(row, term.factor, content, &self.pool);
+                    }
+                }
+                for row in rows.clone() {
+                    let is_paired = answer.paired.contains(&self.grid.page(slab, row));
+                    if sum.wants(row, term)
+                        && let Some(frame) = sum.handle_added(row, term, is_paired, &self.pool)
+                    {
+                        let page = self.grid.page(lost.expect("only a rebuild yields a page"), row);
+                        *self.store.slot(page) = Some(frame);
+                        out.push(Action::Found(page));
+                    }
                 }
             }
-        } else if let Some(lost) = lost.filter(|_| sum.wants(rows.start, term)) {
+        } else if let Some(lost) = lost.filter(|_| self.parities.sums[&stripe].wants(rows.start, term)) {
             let again = self.rebuilds[&lost].sources.iter().filter(|source| source.slab == slab);
             out.extend(
                 again
@@ -166,7 +173,7 @@ impl HomeStore {
         read: Read,
         out: &mut Vec<Action>,
     ) -> Result<(), Violation> {
-        let is_due = self.sinks.contains(self.grid.locate(first).0, read.stripe, read.reader);
+        let is_due = self.sinks.contains(self.grid.locate(first).0, read.reader);
         is_due.then(|| self.answer(first, read, out)).ok_or(Violation::NotTheHome(first))
     }
 
@@ -207,7 +214,9 @@ impl HomeStore {
                 self.store.push_staged(page, staged);
             }
         }
-        self.sinks.handle_read(slab, read.stripe, read.reader, end);
+        if read.purpose == Purpose::Sweep {
+            self.sinks.handle_read(slab, read.reader, end);
+        }
         let (rows, epoch) = ((end - first_row) as u32, self.store.committed());
         let answer = Answer { read, rows, epoch, committed, staged, paired };
         out.push(Action::Send(read.reader, first, Message::Answer(answer.into())));

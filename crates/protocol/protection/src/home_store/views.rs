@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use spanvm_units::{Code, Epoch, Inheritance, Parity, SlabId, StripeId, View};
+use spanvm_units::{Code, Epoch, Inheritance, Parity, SlabId, Stripe, StripeId, View};
 
 use super::{Action, HomeStore, Rebuild};
-use crate::repair::{Phase, Source, Sum, Term};
+use crate::repair::{BaseCopy, Phase, Source, Sum, Term};
 use crate::sinks::{Sinks, Standing};
 
 impl HomeStore {
@@ -18,24 +18,21 @@ impl HomeStore {
         self.discarded.extend(moved.map(|(_, column)| column));
 
         // Each shard begins at another slab, so that all links are in use from the start.
-        let (mut sources, shard) = (self.take_up_parities(view, committed), self.grid.shard);
+        let ((mut sources, copies), shard) = (self.take_up_parities(view, committed), self.grid.shard);
         let first = sources.len() * shard.number as usize / shard.count as usize;
         sources.rotate_left(first);
-        self.sweep.restart(sources);
+        self.sweep.restart(sources, copies);
         self.continue_sweep(out);
     }
 
-    /// Returns all that they must read.
-    fn take_up_parities(&mut self, view: &View, committed: Epoch) -> Vec<Source> {
+    /// Returns all that they must read and copy.
+    fn take_up_parities(&mut self, view: &View, committed: Epoch) -> (Vec<Source>, Vec<BaseCopy>) {
         let (me, mut before, mut sources) = (self.me, self.parities.leave_view(committed), Vec::new());
         let rebuilt = view.inheritances.iter().filter(|inheritance| inheritance.from.slabs.len() > 1);
         let lost: BTreeSet<SlabId> = rebuilt.map(|inheritance| inheritance.slab).collect();
-        let sources_of = |parity: &Parity, if_there, if_lost| {
-            let source = |(slab, term): (SlabId, Term)| {
-                let phase = if lost.contains(&slab) { if_lost } else { if_there };
-                Source { phase, stripe: parity.stripe, slab, term, home: view.homes[slab.index()], row: 0 }
-            };
-            Vec::from_iter(Term::all_of(parity).map(source))
+        let source = |stripe, (slab, term): (SlabId, Term), if_there, if_lost| {
+            let phase = if lost.contains(&slab) { if_lost } else { if_there };
+            Source { phase, stripe, slab, term, home: view.homes[slab.index()], row: 0 }
         };
 
         self.rebuilds.clear();
@@ -47,8 +44,8 @@ impl HomeStore {
                 continue;
             }
             let if_lost = if from.code == Code::Weighted { Phase::SolvePair } else { Phase::FinishPair };
-            let mut others = sources_of(from, Phase::Rebuild, if_lost);
-            others.retain(|source| source.slab != slab);
+            let others = Term::all_of(from).filter(|(other, _)| *other != slab);
+            let others = Vec::from_iter(others.map(|it| source(from.stripe, it, Phase::Rebuild, if_lost)));
             sources.extend(&others);
             self.rebuilds.insert(slab, Rebuild::new(from.stripe, others));
             self.parities.hold(from, sum);
@@ -66,17 +63,21 @@ impl HomeStore {
             self.parities.hold(parity, take_complete(parity));
             self.degraded.push(parity.stripe);
         }
-        for stripe in view.stripes.iter().filter(|stripe| stripe.holders().any(|holder| holder == me)) {
-            let parity = stripe.parities().find(|parity| parity.holder == me).expect("a holder has a parity");
-            if stripe.seeded {
-                self.parities.hold(&parity, take_complete(&parity));
-            } else {
-                self.parities.hold(&parity, Sum::empty(&parity, grid));
-                sources.extend(sources_of(&parity, Phase::Fill, Phase::FillFromRebuilt));
-            }
+        let seeded = view.stripes.iter().filter(|it| it.seeded && it.holders().any(|holder| holder == me));
+        for parity in seeded.flat_map(Stripe::parities).filter(|parity| parity.holder == me) {
+            self.parities.hold(&parity, take_complete(&parity));
+        }
+        let mut copies = Vec::new();
+        for fill in view.fills().filter(|fill| fill.parity.holder == me) {
+            let stripe = fill.parity.stripe;
+            self.parities.hold_empty(&fill);
+            sources.extend(
+                Term::all_to_read(&fill).map(|it| source(stripe, it, Phase::Fill, Phase::FillFromRebuilt)),
+            );
+            copies.extend(fill.base.map(|base| BaseCopy { stripe, base: base.stripe, row: 0 }));
         }
         self.discarded.extend(before.into_values().map(|sum| sum.column));
-        sources
+        (sources, copies)
     }
 
     /// From now on, rebuilds only the pages that are demanded, and fills nothing.

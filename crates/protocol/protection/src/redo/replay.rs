@@ -142,8 +142,13 @@ impl Replay {
         let (mut names, mut parities) = (BTreeMap::new(), Vec::new());
         for (holding, name) in holdings.zip((0..).map(StripeId)) {
             names.insert(holding, name);
-            let parity =
-                Parity { stripe: name, slabs: slabs_in(&view, holding), holder: node, code: Code::Xor };
+            let parity = Parity {
+                stripe: name,
+                slabs: slabs_in(&view, holding),
+                holder: node,
+                code: Code::Xor,
+                gaps: 0,
+            };
             parities.push((self.columns.get(&holding).copied(), parity));
         }
         self.stores.iter_mut().for_each(|store| store.lay_out_replay(&parities));

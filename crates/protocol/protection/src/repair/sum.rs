@@ -6,12 +6,12 @@
 
 use spanvm_memory::{Frame, Pool};
 use spanvm_planted::planted;
-use spanvm_units::{Code, MAX_STRIPE_WIDTH, Parity, SlabId};
+use spanvm_units::{Code, Fill, MAX_STRIPE_WIDTH, Parity, SlabId};
 
 use crate::code::Factor;
 use crate::column::{Column, Grid};
 use crate::delta;
-use crate::logged_column::LoggedColumn;
+use crate::logged_column::{BIN_ROWS, LoggedColumn};
 
 /// A slab's part in a parity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,7 +32,7 @@ pub(crate) struct Sum {
     /// The rows that are on disk, if this parity is kept there.
     pub logged: Option<LoggedColumn>,
     goal: Goal,
-    /// A bit for each of the stripe's terms.
+    /// The bits of the terms that its repair goes by.
     terms: u16,
     /// For each row, the terms that have been read, and [`PAIRED`]. It is empty once the goal is reached.
     read: Vec<u16>,
@@ -40,6 +40,8 @@ pub(crate) struct Sum {
 
 /// Says of a row that one of its terms came XORed with the lost page.
 const PAIRED: u16 = 1 << MAX_STRIPE_WIDTH;
+/// The bit of all the terms of a [base](Fill::base), which come into a row together.
+const COPIED: u16 = PAIRED << 1;
 
 #[derive(Clone, Copy, Debug)]
 enum Goal {
@@ -57,9 +59,28 @@ enum Goal {
 
 impl Term {
     pub fn all_of(parity: &Parity) -> impl Iterator<Item = (SlabId, Self)> {
-        let term = |position: usize| Self { bit: 1 << position, factor: Factor::of(parity.code, position) };
-        parity.slabs.iter().copied().zip((0..).map(term))
+        let term =
+            |(&slab, at): (&SlabId, u32)| (slab, Self { bit: 1 << at, factor: Factor::of(parity, slab) });
+        parity.slabs.iter().zip(0u32..).map(term)
     }
+
+    /// What must be read for a new parity. Each term is the difference between a slab's part in it, and in its base.
+    pub fn all_to_read(fill: &Fill) -> impl Iterator<Item = (SlabId, Self)> {
+        let is_read = |slab: &SlabId| fill.parity.slabs.contains(slab) || !planted("unread-difference");
+        fill.slabs_to_read().filter(is_read).zip(0u32..).map(|(slab, at)| {
+            let had = fill.base.map_or(Factor(0), |base| Factor::of(base, slab));
+            (slab, Self { bit: 1 << at, factor: Factor::of(&fill.parity, slab).plus(had) })
+        })
+    }
+
+    /// What a new parity has from its base.
+    pub fn all_copied(base: &Parity) -> impl Iterator<Item = (SlabId, Self)> {
+        Self::all_of(base).map(|(slab, term)| (slab, Self { bit: COPIED, ..term }))
+    }
+}
+
+fn all_bits(parity: &Parity) -> u16 {
+    (1 << parity.slabs.len()) - 1
 }
 
 impl Sum {
@@ -70,14 +91,34 @@ impl Sum {
             column: Column::default(),
             logged: is_logged.then(|| LoggedColumn::new(grid, parity.stripe.0 as usize)),
             goal: Goal::Keep,
-            terms: (1 << parity.slabs.len()) - 1,
+            terms: all_bits(parity),
             read: Vec::new(),
         }
     }
 
     /// A parity that includes no slab yet.
-    pub fn empty(parity: &Parity, grid: Grid) -> Self {
-        Self { goal: Goal::Fill, read: vec![0; grid.rows()], ..Self::blank(parity, grid) }
+    pub fn empty(fill: &Fill, grid: Grid) -> Self {
+        let terms = Term::all_to_read(fill).fold(0, |bits, (_, term)| bits | term.bit);
+        assert!(terms < PAIRED, "a base has more differences than its parity has slabs");
+        let terms = terms | fill.base.map_or(0, |_| COPIED);
+        Self { goal: Goal::Fill, terms, read: vec![0; grid.rows()], ..Self::blank(&fill.parity, grid) }
+    }
+
+    /// Copies its base from a row on, until that has cost about so many pages. Returns the next row, and leaves the rest of the pages.
+    pub fn copy_from(&mut self, base: &Self, mut row: usize, pages: &mut usize, pool: &Pool) -> usize {
+        assert!(base.is_complete(), "a parity is copied from an incomplete one");
+        while row < self.read.len() && *pages > 0 {
+            let (rows, cost) = match (&mut self.logged, &base.logged) {
+                (Some(logged), Some(base)) => (BIN_ROWS, logged.fork_bin(base, row)),
+                (None, None) => (1, self.column.copy_row(&base.column, row, pool)),
+                _ => panic!("a parity and its base are kept in different ways"),
+            };
+            for read in self.read.iter_mut().skip(row).take(rows) {
+                assert_eq!(std::mem::replace(read, COPIED), 0, "a row is copied over what was read");
+            }
+            (row, *pages) = (row + rows, pages.saturating_sub(cost));
+        }
+        row
     }
 
     /// Sets out to turn a complete parity into a slab, unless an earlier view has.
@@ -85,7 +126,7 @@ impl Sum {
         let (_, lost) = Term::all_of(parity).find(|it| it.0 == slab).expect("the parity covers the slab");
         let (goal, rows) = (Goal::Rebuild { lost, paired: None }, self.rows_from(0));
         match self.goal {
-            Goal::Keep => Self { goal, read: vec![0; rows], ..self },
+            Goal::Keep => Self { goal, terms: all_bits(parity), read: vec![0; rows], ..self },
             Goal::Rebuild { lost: earlier, .. } if earlier == lost => self,
             _ => panic!("slab {slab} would come from an incomplete parity"),
         }
@@ -136,19 +177,24 @@ impl Sum {
         matches!(self.goal, Goal::Keep)
     }
 
+    pub fn is_filling(&self) -> bool {
+        matches!(self.goal, Goal::Fill)
+    }
+
     /// Whether a row must follow a slab's changes.
     #[inline]
     pub fn includes(&self, row: usize, term: Term) -> bool {
         match self.goal {
             Goal::Keep => true,
-            Goal::Fill => !self.wants(row, term),
+            Goal::Fill => self.read[row] & term.bit != 0,
             Goal::Rebuild { .. } => self.wants(row, term),
         }
     }
 
-    /// Whether a slab's page has yet to be read for a row.
+    /// Whether a slab's page has yet to be read for a row. Its base comes first.
     pub fn wants(&self, row: usize, term: Term) -> bool {
-        self.unread(row) & term.bit != 0
+        let unread = self.unread(row);
+        unread & term.bit != 0 && unread & COPIED == 0
     }
 
     /// Whether it is the only one.
@@ -159,10 +205,6 @@ impl Sum {
     /// No later row wants anything.
     pub fn rows_to_read(&self) -> usize {
         self.read.len()
-    }
-
-    pub fn next_wanted(&self, first_row: usize, term: Term) -> Option<usize> {
-        (first_row..self.read.len()).find(|&row| self.wants(row, term))
     }
 
     /// A page that a row wanted has been added to it. Returns the lost page, if only that is left in the row.

@@ -422,7 +422,10 @@ impl Home {
                     node.count(Count::RepairBytesSent, message.repair_bytes());
                     node.send(to, Message::Store(page, message))
                 }
-                protection::Action::Found(page) => self.serve_deferred(node, undo, page),
+                protection::Action::Found(page) => {
+                    node.count(Count::RebuiltPages, self.frame(page).is_some_and(|it| !it.is_blank()).into());
+                    self.serve_deferred(node, undo, page)
+                }
             }
         }
     }

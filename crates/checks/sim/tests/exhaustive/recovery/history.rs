@@ -73,6 +73,7 @@ fn first_view() -> View {
         members: NODES.map(member).into(),
         homes: NODES[..2].into(),
         stripes: vec![Stripe {
+            gaps: 0,
             id: StripeId(0),
             slabs: vec![SlabId(0), SlabId(1)],
             holder: NODES[2],
@@ -102,6 +103,7 @@ fn fail_over(mut view: View, lost: NodeId) -> View {
             }
             let (id, holder) = (StripeId(1 + slab.0), view.peers_of(view.homes[slab.index()]).next());
             view.stripes.extend(holder.map(|holder| Stripe {
+                gaps: 0,
                 id,
                 slabs: vec![slab],
                 holder,
