@@ -28,6 +28,9 @@ const LEAST_TAKEN_PAGES: usize = 32;
 const FIGHT_INSTRUCTIONS: u64 = 20_000;
 /// And rivals must meanwhile take so many of the pages that programs have missed. A thread that has only changed its node loses none.
 const LEAST_LOSSES: usize = ROUND_MISSES / 4;
+/// Most pages of a larger table are new to a node for many seconds. So it is enough that rivals take so many, if the misses are in so many regions.
+const LEAST_LOSSES_ALONE: usize = ROUND_MISSES / 2;
+const LEAST_FOUGHT_REGIONS: usize = 24;
 /// A table is *vast* if it is so many times as large as the cache, which may hold it compressed.
 const VAST_CACHES: usize = 4;
 /// It is forgotten if no round ends in so long.
@@ -91,15 +94,18 @@ impl Scatter {
         let round = std::mem::take(round);
         *lapses_at = *now + LAPSE;
         let is_dense = round.instructions < DENSE_INSTRUCTIONS * ROUND_MISSES as u64;
+        let losses = self.losses.swap(0, Relaxed);
+        let loses_all_over = losses >= LEAST_LOSSES_ALONE && round.regions.len() >= LEAST_FOUGHT_REGIONS;
         if is_dense && round.regions.len() * MOST_MISSES_PER_REGION >= ROUND_MISSES {
             regions.extend(round.regions);
         } else {
             *regions = FxHashSet::default();
         }
-        let is_fight = self.losses.swap(0, Relaxed) >= LEAST_LOSSES
+        let takes_back = losses >= LEAST_LOSSES
             && round.taken_misses >= ROUND_MISSES / 2
-            && round.taken_pages.len() >= LEAST_TAKEN_PAGES
-            && round.instructions < FIGHT_INSTRUCTIONS * ROUND_MISSES as u64;
+            && round.taken_pages.len() >= LEAST_TAKEN_PAGES;
+        let is_fight =
+            (takes_back || loses_all_over) && round.instructions < FIGHT_INSTRUCTIONS * ROUND_MISSES as u64;
         self.is_vast(regions) || is_fight
     }
 

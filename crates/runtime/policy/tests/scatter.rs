@@ -47,6 +47,27 @@ fn a_fight_for_a_table_starts_it_and_a_rare_one_or_one_for_a_few_pages_does_not(
     assert_eq!(misses_before_renting(500, true, at_random_among(2)), None);
 }
 
+#[test]
+fn rivals_that_take_pages_all_over_a_table_start_it_before_any_is_missed_again() {
+    let rents = |instructions, table_pages, lost_one_in: u32| {
+        let mut policy = Policy::default();
+        policy.grains = Grains::new(LineUse::Chunks, 1 << 22, 1 << 16, CACHE_PAGES as usize);
+        policy.on_tally(&Tally { has_booted: true, ..Tally::default() });
+        for miss in 1..=512 {
+            let page = PageNumber(at_random_among(table_pages)(miss));
+            policy.grains.on_page_miss(page, instructions, false, true);
+            if miss.is_multiple_of(lost_one_in) {
+                policy.grains.on_rivals_recall(page);
+            }
+        }
+        policy.grains.are_far()
+    };
+    assert!(rents(500, 3 * CACHE_PAGES, 1));
+    assert!(!rents(500, 3 * CACHE_PAGES, 4), "most of its pages stay");
+    assert!(!rents(50_000, 3 * CACHE_PAGES, 1), "it seldom misses");
+    assert!(!rents(500, CACHE_PAGES / 2, 1), "that may be a buffer that is handed over");
+}
+
 /// Whether a program, and whether its kernel, then gets a line, on a node that has gathered the vCPUs behind a slow link.
 fn lines_behind_a_slow_link(table_pages: u32) -> [bool; 2] {
     let mut policy = Policy::default();
