@@ -10,8 +10,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use spanvm_memory::{Frame, PageBytes, Pool};
 use spanvm_protection::redo::{
-    Encoder, Io, Point, Record, Recovery, Replay, ReplayError, SegmentId, Survey, Tuning, Unrecoverable,
-    Writer,
+    Encoder, FORMAT, Header, Io, Point, Record, Recovery, Replay, ReplayError, SegmentId, Survey, Tuning,
+    Unrecoverable, Writer,
 };
 use spanvm_protection::{Action, HomeStore, Shard};
 use spanvm_units::{
@@ -345,6 +345,17 @@ fn disk_that_cannot_be_read_is_not_taken_for_a_torn_tail() {
     let folders = Cluster::after(20).folders();
     let (&segment, bytes) = folders[0].first_key_value().unwrap();
     assert!(Survey::default().add_segment(segment, bytes[..bytes.len() / 2].chain(Failing)).is_err());
+}
+
+#[test]
+fn segment_of_a_later_format_is_refused_and_not_taken_for_a_torn_one() {
+    let cluster = Cluster::after(1);
+    let (segment, node, view) = (SegmentId(0), id(0), cluster.view);
+    let header = Header { format: FORMAT + 1, segment, node, view, may_lapse: false, follows: None };
+    let mut bytes = Vec::new();
+    Encoder::default().encode(&Record::Header(header), &mut bytes);
+    let error = Survey::default().add_segment(segment, &bytes[..]).unwrap_err();
+    assert!(error.to_string().contains("another release"), "{error}");
 }
 
 #[test]

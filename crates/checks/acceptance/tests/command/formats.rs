@@ -20,14 +20,18 @@ const LATEST: u32 = 3;
 
 /// Unpacks a fixture as if it had been made in the sandbox, with one of its runs as `state`, and checks it.
 fn open(version: u32, run: &str, check: impl Fn(&Sandbox)) {
+    open_archive(&version.to_string(), run, check);
+}
+
+fn open_archive(name: &str, run: &str, check: impl Fn(&Sandbox)) {
     let sandbox = Sandbox::new();
     // A file that has a checksum stays as it was stored.
     let script = r#"tar --no-same-owner -xzf "$0"; mv "$1" state; old=$(cat made-in)
         find . -name '*.json' ! -exec grep -q '"checksum"' {} ';' \
             -exec sed -Ei "s|$old/$1([/\"])|$PWD/state\1|; s|$old|$PWD|" {} +"#;
-    let fixture = repository().join(format!("tests/formats/{version}.tar.gz"));
+    let fixture = repository().join(format!("tests/formats/{name}.tar.gz"));
     succeed(&sandbox, Command::new("bash").args(["-ec", script]).arg(fixture).arg(run));
-    let _alone = (version > 1).then(|| install_witnesses(&sandbox));
+    let _alone = (name != "1").then(|| install_witnesses(&sandbox));
     check(&sandbox);
 }
 
@@ -54,7 +58,7 @@ fn install_witnesses(sandbox: &Sandbox) -> File {
     home.iter().for_each(|home| _ = fs::remove_dir_all(home.join("spanvm-witness").join(&name)));
     // From version 3, a run that has counted nothing may have no such file.
     let steps = sandbox.path(&format!("home/spanvm-witness/{name}/steps"));
-    _ = fs::remove_file(public.join("steps"));
+    ["steps", "shown"].into_iter().for_each(|name| _ = fs::remove_file(public.join(name)));
     if steps.exists() {
         fs::copy(steps, public.join("steps")).unwrap();
     }
@@ -111,6 +115,19 @@ fn stored_parity_stands_in_for_a_folder_that_is_gone() {
     open_each("suspended", |sandbox| {
         fs::remove_dir_all(sandbox.path("state/node0")).unwrap();
         resume_twice_and_stop(sandbox, "suspended", 3);
+    });
+}
+
+#[test]
+fn guest_whose_nodes_all_died_goes_on_from_its_redo_logs() {
+    open_archive("logs-1", "cut", |sandbox| resume_twice_and_stop(sandbox, "cut", 3));
+}
+
+#[test]
+fn logged_parity_stands_in_for_a_folder_that_is_gone() {
+    open_archive("logs-1", "cut", |sandbox| {
+        fs::remove_dir_all(sandbox.path("state/node0")).unwrap();
+        resume_twice_and_stop(sandbox, "cut", 3);
     });
 }
 

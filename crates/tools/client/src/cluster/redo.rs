@@ -112,13 +112,18 @@ pub(crate) fn decide(
     replica_bytes: u64,
     is_local: bool,
 ) -> Result<Durable, Error> {
-    if asked == Durable::Never || asked == Durable::Auto && (is_local || !view.shape.protect) {
+    if asked == Durable::Never {
+        return Ok(asked);
+    } else if asked == Durable::Auto && (is_local || !view.shape.protect) {
+        say(
+            "a power cut would lose the guest, since `--durable auto` keeps redo logs only on a protected cluster",
+        );
         return Ok(Durable::Never);
     }
     // A local guest may be larger than its machine, and then never uses all of its memory.
     match check_room(view, if is_local { &[] } else { folders }, replica_bytes) {
         Err(error) if asked == Durable::Auto => {
-            say(format_args!("a power cut of all nodes would lose the guest, since {error}"));
+            say(format_args!("a power cut would lose the guest, since {error}"));
             Ok(Durable::Never)
         }
         checked => checked.map(|()| {

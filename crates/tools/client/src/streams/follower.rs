@@ -32,6 +32,7 @@ use crate::cluster::snapshot::Spending;
 use crate::cluster::tenure::Tenure;
 use crate::folder::events::Chronicle;
 use crate::folder::generation::Recorder;
+use crate::folder::shown::Shown;
 use crate::host::keys::load_keys;
 use crate::host::waiting::{Stopwatch, Wait};
 use crate::record::run::Run;
@@ -123,6 +124,11 @@ impl Follower {
         }
         self.outbound.streams.handle_suspension();
         self.sinks.drain();
+        if Shown::exists(&self.state)
+            && Snapshot::find(&self.state, &self.run).is_ok_and(|it| !it.was_suspended)
+        {
+            say("the guest has lost its nodes, and their redo logs have it");
+        }
         Err(Error::Suspended(self.state.path().to_owned()))
     }
 
