@@ -68,6 +68,14 @@ def folder_gone(guest: Linux) -> None:
     cut(guest, guest.servers), shutil.rmtree(victim.folder), come_back(guest, "with a folder gone")
 
 
+def disks_first(guest: Linux) -> None:
+    """The guest commits and prints for a moment in which nothing can be synced. With `auto` its logs would lapse."""
+    strike(guest, "all lose power, the disks first", "lost", *guest.servers)
+    for server in guest.servers:
+        server.disk.fail()
+    rest(guest, 0.3, 0.6), cut(guest, guest.servers), come_back(guest, "with the disks first")
+
+
 def three_at_once(guest: Linux) -> None:
     strike(guest, "three lose power", "lost", *(three := guest.random.sample(guest.servers, 3)))
     cut(guest, three), come_back(guest, "of three nodes")
@@ -83,4 +91,4 @@ def cuts(menu: list[Callable[[Linux], None]], durable: str) -> Callable[[Any], N
     return scenario
 
 
-ALL = {"durable": cuts(WAYS, "auto"), "durable-always": cuts(WAYS + [three_at_once], "always"), "durable-shown": cuts([under_load] * 6, "always")}
+ALL = {"durable": cuts(WAYS, "auto"), "durable-always": cuts(WAYS + [disks_first, three_at_once], "always"), "durable-shown": cuts([under_load, disks_first] * 2, "always")}
