@@ -43,6 +43,7 @@ void *follow_real_time_clock(void *unused) {
             last_lead_s = lead_s;
         if (!sleep_until(rtc, time + ALARM_S))
             break;
+        sample_memory();  // One waking serves both.
     }
     return unused;
 }

@@ -53,14 +53,14 @@ static void tune(int socket) {
     setsockopt(socket, IPPROTO_TCP, TCP_NODELAY, &(int){1}, sizeof(int));
 }
 
-static void start_visit(int socket) {
+static void start_visit(int socket, char *boot_memory_bytes) {
     pthread_mutex_lock(&lock);
     // While the command runs, the main thread collects every child.
     while (stage != RUNNING && waitpid(-1, NULL, WNOHANG) > 0)
         continue;
     if (fork() == 0) {
         dup2(socket, STDIN_FILENO);
-        execl("/proc/self/exe", "runner", "visit", (char[]){'0' + stage, 0}, NULL);
+        execl("/proc/self/exe", "runner", "visit", (char[]){'0' + stage, 0}, boot_memory_bytes, NULL);
         _exit(1);
     }
     pthread_mutex_unlock(&lock);
@@ -72,6 +72,9 @@ void *listen_for_visits(void *unused) {
     int listener = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
     if (bind(listener, &address, sizeof address) != 0 || listen(listener, SOMAXCONN) != 0)
         return unused;
+    // No memory is added before a first visit.
+    char boot_memory_bytes[24];
+    snprintf(boot_memory_bytes, sizeof boot_memory_bytes, "%lu", total_memory_bytes());
     // A visit inherits this, and so does not wait its turn behind the job's threads at each of its many steps. Its command does.
     sched_setscheduler(0, SCHED_RR, &(struct sched_param){1});
     for (;;) {
@@ -82,7 +85,7 @@ void *listen_for_visits(void *unused) {
         }
         if (ntohl(address.sin_addr.s_addr) >> VISITOR_BITS == VISITORS >> VISITOR_BITS) {
             tune(socket);
-            start_visit(socket);
+            start_visit(socket, boot_memory_bytes);
         }
         close(socket);
     }

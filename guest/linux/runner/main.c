@@ -104,6 +104,7 @@ static void run_job(void) {
     send_record((struct header){.kind = READY, .mode = VERSION}, "", "");
     hand_over_foreign_programs();  // The host's answer takes longer than this.
     offer_emulator();
+    check_memory_driver();
     start_thread(follow_real_time_clock, NULL);
     if (chdir("/job") != 0)
         fail("enter", "/job");
@@ -112,6 +113,7 @@ static void run_job(void) {
     make_results_folder();
     begin_marking_covered();
     begin_tally();
+    sample_memory();
 
     send_record((struct header){.kind = START}, "", "");
     enter_stage(RUNNING);
@@ -128,7 +130,8 @@ static void run_job(void) {
     uint64_t stdout_bytes = finish_output();
     if (has_left_files)
         send_tally(stdout_bytes);
-    send_record((struct header){.kind = EXIT, .mode = status, .number = end_counting_input()}, "", "");
+    uint64_t peak_bytes = peak_memory_bytes();
+    send_record((struct header){.kind = EXIT, .mode = status, .number = end_counting_input(), .data_bytes = sizeof peak_bytes}, "", &peak_bytes);
     pthread_join(obeying, NULL);
     power_off();
 }
@@ -157,8 +160,8 @@ int main(int count, char **arguments) {
         run_in_container(arguments + 1);
     else if (count > 2 && is_named(arguments, "foreign"))
         run_foreign(arguments[1], arguments + 2);
-    else if (count == 3 && strcmp(arguments[1], "visit") == 0)
-        serve_visit(atoi(arguments[2]));
+    else if (count == 4 && strcmp(arguments[1], "visit") == 0)
+        serve_visit(atoi(arguments[2]), atoll(arguments[3]));
     else if (count == 2 && strcmp(arguments[1], "listen") == 0)
         serve_beside_shell();
     else if (count == 2 && strcmp(arguments[1], "setup") == 0)

@@ -93,6 +93,13 @@ void *follow_real_time_clock(void *unused);
 
 // large_input.c
 uint64_t receive_large_input(int fd, const char *name, uint64_t bytes);
+// size.c
+uint64_t total_memory_bytes(void);
+void check_memory_driver(void);
+void await_memory(uint64_t total_bytes);
+int start_cpus(unsigned count);
+void sample_memory(void);
+uint64_t peak_memory_bytes(void);
 
 // inputs.c
 void advance_clock(struct record record);
@@ -217,4 +224,4 @@ void feed_input(int writing, const char *bytes, size_t count);
 uint64_t end_counting_input(void);
 
 // visit.c
-_Noreturn void serve_visit(enum stage stage);
+_Noreturn void serve_visit(enum stage stage, uint64_t boot_memory_bytes);

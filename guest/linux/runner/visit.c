@@ -1,4 +1,4 @@
-// One visit: a second command, a fetch of files, a signal, or the order to stop. The visitor's socket is stdin.
+// One visit: a second command, a fetch of files, a signal, or the order to grow or to stop. The visitor's socket is stdin.
 //
 // This is a process of its own, so whatever goes wrong here leaves the job alone.
 
@@ -194,7 +194,7 @@ static int run_command(char **arguments, struct header start) {
 }
 
 // Returns what goes into the last record.
-static int serve(enum stage stage) {
+static int serve(enum stage stage, uint64_t boot_memory_bytes) {
     struct request request = {0};
     for (;;) {
         struct record record = receive_record();
@@ -225,6 +225,9 @@ static int serve(enum stage stage) {
                 kill(header.number, header.mode);  // It has not made its group yet.
             return has_ended;
         }
+        case GROW:
+            await_memory(header.number ? boot_memory_bytes + header.number : 0);
+            return start_cpus(header.mode);
         case STOP:
             sigqueue(1, header.mode ? SIGRTMIN : SIGUSR2, (union sigval){.sival_int = header.mode});
             if (stage == ENDED)
@@ -238,12 +241,12 @@ static int serve(enum stage stage) {
     }
 }
 
-void serve_visit(enum stage stage) {
+void serve_visit(enum stage stage, uint64_t boot_memory_bytes) {
     signal(SIGPIPE, SIG_IGN);
     use_socket(STDIN_FILENO);
     mark_visitor();
     send_record((struct header){.kind = READY, .mode = VERSION, .number = stage}, "", "");
-    int outcome = serve(stage);
+    int outcome = serve(stage, boot_memory_bytes);
     send_record((struct header){.kind = EXIT, .mode = outcome, .number = end_counting_input()}, "", "");
     // Closing a socket that has unread input resets it, which could cut off the end of the output.
     shutdown(STDIN_FILENO, SHUT_WR);

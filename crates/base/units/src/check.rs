@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashSet};
 
-use crate::view::{Code, Inheritance, MAX_STRIPE_WIDTH, Parity, Stripe, View};
+use crate::view::{Code, Inheritance, MAX_STRIPE_WIDTH, Parity, Shape, Stripe, View};
 use crate::{NodeId, Room, SlabId};
 
 /// A rule that a view breaks.
@@ -45,7 +45,10 @@ impl View {
     /// Checks the rules that tie a view to the one before. `whole` says whether that had a whole commit.
     pub fn check_follows(&self, before: &View, whole: bool) -> Result<(), Violation> {
         let shapes = [before.shape, before.shape.grown_to(self.members.len())];
+        let shapes = shapes.map(|it| Shape { ram_pages: it.ram_pages.max(self.shape.ram_pages), ..it });
         require!(self.id == before.id.next() && shapes.contains(&self.shape), "it is not the next view");
+        let has_grown = self.shape.ram_pages > before.shape.ram_pages;
+        require!(!has_grown || self.members.iter().all(|it| before.member(it.id).is_some()), "a joiner grows");
         require!(self.resume.is_some(), "it starts from no commit");
 
         let found = before.successor(whole);
@@ -55,7 +58,9 @@ impl View {
         let was_complete = |stripe: &Stripe| stripe.parities().all(|parity| complete.contains(&parity));
         let newest = before.stripes.iter().map(|stripe| stripe.id).max();
         for stripe in &self.stripes {
-            let is_sound = if stripe.seeded { was_complete(stripe) } else { Some(stripe.id) > newest };
+            let is_blank = stripe.slabs.iter().all(|slab| slab.0 >= before.shape.slabs());
+            let is_sound =
+                if stripe.seeded && !is_blank { was_complete(stripe) } else { Some(stripe.id) > newest };
             require!(is_sound, "stripe {} is neither complete nor new", stripe.id);
         }
         for replica in self.replicas.iter().filter(|replica| replica.seeded) {
@@ -88,7 +93,7 @@ impl View {
         let mut inherited: Vec<SlabId> =
             self.inheritances.iter().map(|inheritance| inheritance.slab).collect();
         inherited.sort_unstable();
-        let lost = (0..self.shape.slabs()).map(SlabId).filter(is_lost);
+        let lost = (0..before.shape.slabs()).map(SlabId).filter(is_lost);
         require!(lost.eq(inherited), "the slabs that moved are not those that are inherited");
         let mut used = HashSet::new();
         for inheritance @ Inheritance { slab, from } in &self.inheritances {

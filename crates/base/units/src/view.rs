@@ -23,7 +23,7 @@ const MIN_SLAB_PAGES: u32 = 64;
 const MIN_SLABS_PER_NODE: u32 = 48;
 const RESERVE_PAGES: u32 = (4 << 20) / PAGE_BYTES as u32;
 
-/// The size of the guest, which is the same in every view.
+/// The size of the guest. A later view may have more RAM.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Shape {
     /// How many vCPUs the guest has.

@@ -19,7 +19,7 @@ use crate::uart::Uart;
 use crate::virtio::{self, Slot};
 use crate::{
     AccessFault, ClientId, Config, DiskError, DiskRequest, Dma, Event, Flow, FsRequest, Halt,
-    MAX_FRAME_BYTES, Mark, Miss, Output, Progress, Request, StreamId,
+    MAX_FRAME_BYTES, Mark, Miss, Output, Progress, RamSizes, Request, StreamId,
 };
 
 /// Every device of one guest, and everything on its way in or out.
@@ -212,6 +212,17 @@ impl Board {
     /// Gives the streams to another client, once that is released.
     pub fn handle_claim(&mut self, client: ClientId) {
         self.outside.client = client;
+    }
+
+    /// If the guest can be given more RAM: its sizes, and how much it has been offered beyond the first.
+    pub fn offered_ram(&self) -> Option<(RamSizes, u64)> {
+        self.virtio.iter().find_map(Slot::offered_ram)
+    }
+
+    /// Offers the guest all the RAM within an extent, which the nodes must have. An offer is never taken back.
+    pub fn offer_ram(&mut self, extent_bytes: u64) {
+        self.ram.bytes = self.ram.bytes.max(extent_bytes);
+        self.virtio.iter_mut().for_each(|slot| slot.offer_ram(extent_bytes));
     }
 
     /// Says that this very board is in a snapshot.

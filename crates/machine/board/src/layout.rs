@@ -24,7 +24,7 @@ pub const RTC: Window = Window { base: 0x10_1000, bytes: 0x1000 };
 pub const PLIC: Window = Window { base: 0x0c00_0000, bytes: 0x20_0000 + MAX_VCPUS as u64 * 0x1000 };
 /// The 16550 UART.
 pub const UART: Window = Window { base: 0x1000_0000, bytes: 0x100 };
-/// The virtio-mmio slots: the disks, then the network, the console, any file system, and empty ones.
+/// The virtio-mmio slots: the disks, then the network, the console, any other devices, and empty ones.
 pub const VIRTIO: Window = Window { base: 0x1000_1000, bytes: VIRTIO_SLOTS as u64 * VIRTIO_SLOT_BYTES };
 /// The IMSIC's supervisor files, one per vCPU.
 pub const IMSIC: Window = Window { base: 0x2800_0000, bytes: MAX_VCPUS as u64 * IMSIC_FILE_BYTES };
@@ -33,8 +33,8 @@ pub const IMSIC: Window = Window { base: 0x2800_0000, bytes: MAX_VCPUS as u64 * 
 pub const VIRTIO_SLOTS: usize = 8;
 /// The distance between virtio-mmio slots.
 pub const VIRTIO_SLOT_BYTES: u64 = 0x1000;
-/// The slots that the network, the console and the file system leave.
-pub const MAX_DISKS: usize = VIRTIO_SLOTS - 3;
+/// The slots that the other devices leave.
+pub const MAX_DISKS: usize = VIRTIO_SLOTS - 5;
 /// The distance between IMSIC files.
 pub const IMSIC_FILE_BYTES: u64 = 0x1000;
 /// The highest vector that an IMSIC file takes.

@@ -9,6 +9,7 @@ mod board;
 pub mod boot;
 mod config;
 mod dma;
+mod growth;
 pub mod imsic;
 pub mod layout;
 mod moderation;
@@ -24,6 +25,7 @@ mod virtio;
 pub use board::Board;
 pub use config::{Config, DiskConfig};
 pub use dma::{Dma, Miss, Progress};
+pub use growth::RamSizes;
 pub use outside::{
     ClientId, DiskError, DiskOp, DiskRequest, Flow, FsRequest, MAX_FRAME_BYTES, MAX_FS_PENDING_BYTES,
     MAX_FS_PENDING_REQUESTS, MAX_FS_REPLY_BYTES, MAX_FS_REQUEST_BYTES, MAX_PENDING_DISK_BYTES, Mark, Output,

@@ -67,6 +67,16 @@ pub(crate) fn has_room_for(view: &View, added: &[Stripe]) -> bool {
     })
 }
 
+impl DoesNotFit {
+    /// How much more the node would need.
+    pub(crate) fn lack(&self) -> Size {
+        Size(match self.file_pages {
+            (0, _) => (self.home_pages + self.parity_pages + self.reserve_pages).saturating_sub(self.budget_pages),
+            (needed, allowed) => needed.saturating_sub(allowed),
+        })
+    }
+}
+
 impl fmt::Display for DoesNotFit {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (ram, plural) = (Size(self.ram_pages.into()), if self.nodes == 1 { "" } else { "s" });
@@ -97,7 +107,7 @@ impl fmt::Display for DoesNotFit {
 impl std::error::Error for DoesNotFit {}
 
 /// A number of pages, shown in the unit that a person would choose.
-struct Size(u64);
+pub(crate) struct Size(pub u64);
 
 impl fmt::Display for Size {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

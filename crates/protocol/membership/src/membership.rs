@@ -15,6 +15,7 @@ use crate::claim::Claim;
 use crate::connections::Connections;
 use crate::detector::{Detector, HEARTBEAT};
 use crate::event::{Departure, Event, FreezeReason, Gate, Staged};
+use crate::growth::GrowthRefused;
 use crate::leader::Leader;
 use crate::ledger::{Change, Command, DrainRefused, Ledger, StopReason};
 use crate::log::Log;
@@ -178,6 +179,16 @@ impl Membership {
         self.drain = Some(node);
         self.ask_leader(Body::Drain(node));
         self.settle(false);
+        Ok(())
+    }
+
+    /// Asks once for the guest to have so much RAM. Repeat it until a view has that, or it is refused.
+    pub fn request_growth(&mut self, ram_pages: u32) -> Result<(), GrowthRefused> {
+        let ledger = self.ledger().ok_or(GrowthRefused::Unprotected)?;
+        if ledger.check_growth(ram_pages)? && self.departure.is_none() {
+            self.ask_leader(Body::Grow(ram_pages));
+            self.settle(false);
+        }
         Ok(())
     }
 
@@ -357,6 +368,7 @@ impl Membership {
                 }
             }
             Body::Drain(node) => self.propose(Command::Drain(node)),
+            Body::Grow(ram_pages) => self.propose(Command::Grow(ram_pages)),
             Body::Gone(node) => self.propose(Command::Gone(node)),
             Body::Excuse(reason) => self.propose(Command::Excuse(from, reason)),
             Body::SpillRoom(pages) => self.propose(Command::SpillRoom(from, pages)),

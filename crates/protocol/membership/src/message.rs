@@ -32,6 +32,8 @@ pub(crate) enum Body {
     Ready,
     /// To the leader, until the log has an answer.
     Drain(NodeId),
+    /// To the leader, once: the guest is to have so many pages of RAM.
+    Grow(u32),
     /// To a node that is out.
     Dropped(Departure),
     /// Its answer: it need not be told again.

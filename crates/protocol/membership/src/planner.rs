@@ -24,10 +24,12 @@ pub(crate) struct Planner {
     /// For each of the guest's NUMA nodes, the member that owns it or last did.
     pub owners: Vec<NodeId>,
     /// A snapshot does not keep them. If they are not its members in order, slabs and vCPUs move only to even the load.
-    are_owners_known: bool,
+    pub are_owners_known: bool,
     pub next_stripe: StripeId,
     /// The member that is being drained.
     pub leaving: Option<NodeId>,
+    /// The RAM that the guest is to [grow](crate::growth) to.
+    pub wanted_ram_pages: Option<u32>,
     /// The move that the current view prepares.
     pub moving: Option<Move>,
     /// Whether the last plan stopped short for lack of room.
@@ -64,6 +66,7 @@ impl Planner {
             are_owners_known: true,
             next_stripe,
             leaving: None,
+            wanted_ram_pages: None,
             moving: None,
             is_cramped: false,
             spill_pages: BTreeMap::new(),
@@ -97,6 +100,8 @@ impl Planner {
             .or_else(|| drop_useless_parity(&mut view).then(|| self.prepare(&view, &staying))?);
         if prepared.is_some() {
             return prepared;
+        } else if self.leaving.is_none() {
+            return self.grow(&view);
         }
         let emptied = self.leaving.take_if(|leaving| !view.loads().contains_key(leaving))?;
         view.members = staying;

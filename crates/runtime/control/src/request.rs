@@ -91,6 +91,8 @@ pub enum Request {
     Replay(Box<Replay>),
     /// Frees the room of an ended run's redo log, and keeps its disks.
     DiscardLog(RunId),
+    /// Asks the node with the devices once for the guest to have so much RAM. The reply is [`Reply::Offered`].
+    Grow { run: RunId, ram_bytes: u64 },
 }
 
 /// What a node answers.
@@ -122,6 +124,8 @@ pub enum Reply {
     Stored(Vec<spanvm_disk::Stored>),
     /// See [`Request::Log`].
     Log(Box<RedoReport>),
+    /// How much the guest has been offered beyond the RAM that it booted with, unless the request must be made again.
+    Offered(Option<u64>),
 }
 
 /// One node's part in a recovery from redo logs.

@@ -82,6 +82,10 @@ impl Devices {
     /// Devices at power-on or as of a commit.
     pub fn new(node: &LocalNode, mut board: Board) -> Self {
         board.allow_windows(output_window_bytes(node.least_budget_bytes()));
+        if node.is_protected() {
+            // No later view has less. A guest with only one view has all of its room from the start, and is offered it on request.
+            board.offer_ram(u64::from(node.view.shape.ram_pages) * spanvm_units::PAGE_BYTES as u64);
+        }
         let (undurable, next_disk_request, alarm, pressure) = Default::default();
         let awaits_log = node.cx.redo.is_some() && !planted("undurable-view");
         let (committed, at_cut) = (if awaits_log { Mark::default() } else { board.mark() }, board.mark());

@@ -10,6 +10,7 @@ mod audit;
 mod backlog;
 mod disk_watch;
 mod farewell;
+mod growth;
 mod guest;
 mod heritage;
 mod keepalive;

@@ -14,7 +14,7 @@ use spanvm_disk::{Catalog, DiskSpec, Extent, Import};
 use spanvm_engine::BootSpec;
 use spanvm_transport::ClientStream;
 use spanvm_units::{
-    LOG_PAGES_PER_PARITY_PAGE, Load, MAX_STRIPE_WIDTH, PAGE_BYTES, PageNumber, REPLICAS, Room, View,
+    LOG_PAGES_PER_PARITY_PAGE, Load, MAX_RAM_BYTES, MAX_STRIPE_WIDTH, PAGE_BYTES, PageNumber, REPLICAS, Room, View,
 };
 
 use crate::guest::Origin;
@@ -173,10 +173,14 @@ pub(crate) fn check_joiner(
 impl<'a> Cargo<'a> {
     fn new(node: &'a Node, plan: &'a Plan) -> Result<Self, LoadError> {
         let (view, board) = (&plan.view, &plan.board);
+        let sizes = board.ram_sizes();
         let is_sound = view.check().is_ok()
+            && sizes.most_bytes <= MAX_RAM_BYTES
+            && sizes.extent_for(sizes.most_bytes) <= MAX_RAM_BYTES
             && view.members.contains(&node.me)
             && board.vcpus == usize::from(view.shape.vcpus)
-            && board.ram_bytes == u64::from(view.shape.ram_pages) * PAGE_BYTES as u64
+            && sizes.extent_for(if view.shape.protect { 0 } else { sizes.most_bytes })
+                == u64::from(view.shape.ram_pages) * PAGE_BYTES as u64
             && board.disks.len() <= MAX_DISKS;
         if !is_sound {
             return Err(LoadError::Plan);

@@ -21,7 +21,7 @@ use crate::node::{Node, Parting};
 use crate::resuming::Saved;
 use crate::session::Caller;
 use crate::visit::Visit;
-use crate::{loading, relay, resuming, session};
+use crate::{growth, loading, relay, resuming, session};
 
 const HUNG: &str = "it hangs, as when its disk is full, failing or hung under memory that it has spilled";
 
@@ -84,6 +84,10 @@ fn answer_all(node: &Node, mut client: ClientStream) -> Result<(), WireError> {
             Request::Drain { run, node: leaver } => reply(
                 guest_of(node, run).and_then(|guest| guest.drain(leaver).map_err(|why| why.to_string())),
             ),
+            Request::Grow { run, ram_bytes } => match guest_of(node, run) {
+                Ok(guest) => growth::request(&guest, ram_bytes).map_or_else(Reply::Refused, Reply::Offered),
+                Err(_) => Reply::Offered(None),
+            },
             Request::Stop { run, is_lost } if node.handle_end_of(run, is_lost) => {
                 let sent = wire::send(&mut client, &Reply::Done);
                 node.part(Parting::GuestEnded);

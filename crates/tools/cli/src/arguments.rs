@@ -225,6 +225,20 @@ pub enum Command {
         #[arg(long, value_name = "SIZE")]
         node_memory: Option<Size>,
     },
+    /// Give a running guest more memory or vCPUs, up to its --max-memory and --max-cpus
+    #[command(after_help = examples::RESIZE)]
+    Resize {
+        #[command(flatten)]
+        state: State,
+        #[command(flatten)]
+        cluster: Cluster,
+        /// The RAM that it is to have in all
+        #[arg(long, value_name = "SIZE", required_unless_present = "cpus")]
+        memory: Option<Size>,
+        /// The vCPUs that it is to have in all
+        #[arg(long, value_name = "C")]
+        cpus: Option<u16>,
+    },
     /// Take a node out, with no rollback
     #[command(after_help = examples::DRAIN)]
     Drain {
@@ -374,6 +388,12 @@ pub struct Run {
     /// The guest's RAM
     #[arg(long, value_name = "SIZE", default_value = "1G")]
     memory: Size,
+    /// The most vCPUs that `spanvm resize` may give it [default: --cpus]
+    #[arg(long, value_name = "C")]
+    max_cpus: Option<usize>,
+    /// The most RAM that `spanvm resize` may give it [default: --memory]
+    #[arg(long, value_name = "SIZE")]
+    max_memory: Option<Size>,
     /// The most that a node holds for the guest: frames, parity, copies and undo
     #[arg(long, value_name = "SIZE", conflicts_with = "cluster")]
     node_memory: Option<Size>,
@@ -511,7 +531,7 @@ impl From<Run> for RunOptions {
         let environment = run.environment.variables();
         let vcpus = run.cpus.unwrap_or(nodes.count());
         Self {
-            machine: MachineOptions { vcpus, memory, image, kernel, initrd, append, disk, scratch },
+            machine: MachineOptions { vcpus, memory, max_vcpus: run.max_cpus, max_memory: run.max_memory, image, kernel, initrd, append, disk, scratch },
             nodes,
             node_disk: run.node_disk,
             protect: !run.no_protect,

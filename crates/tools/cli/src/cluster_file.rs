@@ -46,7 +46,9 @@ pub fn flags(
         if program.get_subcommands().all(|command| flag(command, name).is_none()) {
             return Err(Mistake::NoFlag { name: name.clone(), of: "any command".into() });
         }
-        if let Some(flag) = own_flag(name) {
+        // The file's sizes are those that a guest starts with.
+        let is_first_size = verb == "resize" && ["memory", "cpus"].contains(&name.as_str());
+        if let Some(flag) = own_flag(name).filter(|_| !is_first_size) {
             chosen.insert(flag.get_id(), words(flag, name, value, folder)?);
         }
     }

@@ -104,6 +104,13 @@ pub const EVICT: &str = "\
 Examples:
   spanvm evict --state run1 10.0.0.3:7100 10.0.0.4:7100";
 
+pub const RESIZE: &str = "\
+Examples:
+  spanvm run --config lab/cluster.toml --state run1 --memory 1T --max-memory 2T --cpus 256 --max-cpus 384 -- COMMAND…
+  spanvm resize --state run1 --memory 1.5T --cpus 320
+
+If the nodes lack the room, it says how much, and changes nothing. Add a node, and ask again.";
+
 pub const DRAIN: &str = "\
 Examples:
   spanvm drain --state run1 10.0.0.3:7100

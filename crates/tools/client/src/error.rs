@@ -32,6 +32,10 @@ pub enum Error {
     TooManyInputs { files: u64 },
     #[error("a guest cannot have {0} bytes of RAM: give --memory from 1M to {most}, in steps of 4K", most = Size(MAX_RAM_BYTES))]
     Memory(Size),
+    #[error("--max-{0} is how far --{0} may grow: give {1}")]
+    Limit(&'static str, String),
+    #[error("cannot resize the guest: {0}")]
+    ResizeRefused(String),
     #[error("cannot boot Linux in {memory}: with these vCPUs, give --memory {least} or more")]
     TooSmallForLinux { memory: Size, least: Size },
     #[error("cannot read {}: {reason}; {advice}", path.display())]
@@ -56,7 +60,7 @@ pub enum Error {
     ImageTooSmall { job_bytes: u64, most_bytes: u64 },
     #[error("--summary would replace {}, which the run reads or writes: name another file", .0.display())]
     SummaryInUse(PathBuf),
-    #[error("a COMMAND, --in and --scratch need an image: give --image")]
+    #[error("a COMMAND, --in, --scratch and growing need an image: give --image")]
     NeedsImage,
     #[error(
         "--initrd takes the place of the runner, which a COMMAND and its inputs need: build the drivers into the kernel"

@@ -40,6 +40,7 @@ pub use commands::list::{Listing, list};
 pub use commands::logs::logs;
 pub use commands::maintenance::{add_node, drain, evict};
 pub use commands::recover::{recover_disk, remove};
+pub use commands::resize::resize;
 pub use commands::resume::resume;
 pub use commands::run::run;
 pub use commands::stop::stop;

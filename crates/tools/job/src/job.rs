@@ -37,6 +37,8 @@ const STDIN_FILE: &str = "stdin";
 pub(crate) const UNDELIVERED_FILE: &str = "undelivered";
 /// The guest's count of what has stayed on its root disk, if anything has.
 pub(crate) const TALLY_FILE: &str = "tally";
+/// The most memory that the guest has had in use, once the job has ended.
+pub(crate) const PEAK_FILE: &str = "peak";
 /// The [`Workdir`], if the job has one.
 pub(crate) const WORKDIR_FILE: &str = "workdir";
 /// Exists once the job's changes to that are all made and synced.
@@ -104,7 +106,7 @@ impl Job {
         fs::create_dir_all(folder).map_err(JobError::state(folder))?;
         let file = ProgressFile::lock(&folder.join(PROGRESS_FILE))?;
         file.save(&progress)?;
-        for name in [DELIVERED_FILE, UNDELIVERED_FILE, TALLY_FILE, WORKDIR_FILE, MERGED_FILE] {
+        for name in [DELIVERED_FILE, UNDELIVERED_FILE, TALLY_FILE, PEAK_FILE, WORKDIR_FILE, MERGED_FILE] {
             if_present(fs::remove_file(folder.join(name))).map_err(JobError::state(folder))?;
         }
         // A spool's length says how much input there has been, so an earlier job's must go.
@@ -489,6 +491,8 @@ impl Job {
             (Phase::Running, Kind::Exit, results) => {
                 results.into_iter().for_each(Results::unlock);
                 self.state.lock().stdin_read = record.number.checked_sub(1);
+                // A figure is no reason to fail a job.
+                let _ = fs::write(self.folder.join(PEAK_FILE), record.data);
                 announced = Phase::Exited(match record.mode {
                     0 if self.has_undelivered_results() => OWN_ERROR,
                     status => status.try_into().unwrap_or(255),

@@ -61,7 +61,7 @@ pub enum Kind {
     /// Out: it is a file or a folder. A file has `mode`, and `number` is its [`digest`].
     Close,
     /// Out: the command's status is `mode`, and its results have been sent and its disk synced. Unless `number` is 0, it is one
-    /// more than the bytes of stdin that the command has read.
+    /// more than the bytes of stdin that the command has read. Any `data` is the guest's peak memory, in 8 bytes.
     /// In: all of that has arrived, so power off.
     Exit,
     /// Out: the runner gave up, and `data` says why.
@@ -80,7 +80,8 @@ pub enum Kind {
     /// In, on a visit: give the job the signal `mode`, or SIGTERM for 0, or power off a guest that has none.
     /// The `mode` of the [`Kind::Exit`] that follows is a [`JobStage`].
     Stop,
-    /// In: grow the root file system to `number` bytes.
+    /// In: grow the root file system to `number` bytes. On a visit: use at least `mode` CPUs, and wait until `number` bytes of RAM
+    /// have been added since the boot. The `mode` of the [`Kind::Exit`] that follows is how many CPUs are in use.
     Grow,
     /// In: mount at `name` what the client shares as entry `number` of the virtio-fs device.
     Mount,

@@ -5,7 +5,7 @@ use std::{fs, io};
 
 use serde::de::DeserializeOwned;
 
-use crate::job::{PROGRESS_FILE, REQUEST_FILE, TALLY_FILE, UNDELIVERED_FILE, WORKDIR_FILE};
+use crate::job::{PEAK_FILE, PROGRESS_FILE, REQUEST_FILE, TALLY_FILE, UNDELIVERED_FILE, WORKDIR_FILE};
 use crate::progress::Progress;
 use crate::request::SavedRequest;
 use crate::{Job, JobError, Tally, if_present};
@@ -31,6 +31,11 @@ impl Job {
         let path = folder.join(TALLY_FILE);
         let decode = |bytes: Vec<u8>| Tally::decode(&bytes).ok_or(io::ErrorKind::InvalidData.into());
         if_present(fs::read(&path).and_then(decode)).map_err(JobError::state(&path))
+    }
+
+    /// The most memory that the guest has had in use, if the job has ended and said so.
+    pub fn peak_memory_bytes(folder: &Path) -> Option<u64> {
+        Some(u64::from_le_bytes(fs::read(folder.join(PEAK_FILE)).ok()?.try_into().ok()?))
     }
 
     /// Where its results go, if anywhere, and if its request can be read.

@@ -23,6 +23,8 @@ const LEAST_DIAGNOSED_SECONDS: f64 = 30.0;
 pub struct Summary {
     seconds: f64,
     job_seconds: Option<f64>,
+    /// The most of its own memory that the guest had in use, less what it only cached.
+    guest_peak_bytes: Option<u64>,
     failovers: u32,
     instructions: u64,
     misses: u64,
@@ -48,6 +50,7 @@ impl Summary {
     pub fn new(
         whole: Duration,
         job: Option<Duration>,
+        guest_peak_bytes: Option<u64>,
         members: &[Description],
         silent_nodes: Vec<NodeId>,
     ) -> Self {
@@ -61,6 +64,7 @@ impl Summary {
         Self {
             seconds: whole.as_secs_f64(),
             job_seconds: job.map(|job| job.as_secs_f64()),
+            guest_peak_bytes,
             failovers: members.iter().map(failovers).max().unwrap_or(0),
             instructions: counts.get(Count::Instructions),
             misses: counts.get(Count::Misses),
@@ -113,7 +117,8 @@ impl fmt::Display for Summary {
         let (all, most) = (bytes(peaks().sum()), bytes(peaks().fold(0.0, f64::max)));
         writeln!(
             f,
-            "peak memory was {all} over {}, and at most {most} on one{}",
+            "peak memory was {}{all} over {}, and at most {most} on one{}",
+            self.guest_peak_bytes.map(|it| format!("{} in the guest, ", bytes(it as f64))).unwrap_or_default(),
             plural(self.nodes.len(), "node"),
             match self.silent_nodes.len() {
                 0 => String::new(),

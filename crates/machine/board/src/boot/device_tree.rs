@@ -89,12 +89,15 @@ impl Machine<'_> {
     fn cpus(&self, tree: &mut FdtWriter) -> Result<(), Error> {
         cells(tree, 1, 0)?;
         tree.property_u32("timebase-frequency", GuestTime::TICKS_PER_SECOND as u32)?;
-        for (id, numa) in (0..).zip(self.numa) {
-            for hart in numa.vcpus.clone() {
-                node(tree, &format!("cpu@{hart:x}"), |tree| self.cpu(tree, hart.into(), id))?;
-            }
+        let harts = (0..).zip(self.numa).flat_map(|(id, numa)| numa.vcpus.clone().map(move |hart| (id, hart)));
+        let mut harts = Vec::from_iter(harts);
+        if self.config.spare_vcpus > 0 {
+            // Linux numbers its CPUs in this order. However many of the first it uses, each NUMA node has its share.
+            harts.sort_by_key(|&(id, hart)| hart - self.numa[id as usize].vcpus.start);
         }
-        Ok(())
+        harts.into_iter().try_for_each(|(id, hart)| {
+            node(tree, &format!("cpu@{hart:x}"), |tree| self.cpu(tree, hart.into(), id))
+        })
     }
 
     fn cpu(&self, tree: &mut FdtWriter, hart: u32, numa_node: u32) -> Result<(), Error> {

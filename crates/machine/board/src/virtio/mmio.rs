@@ -9,7 +9,7 @@ use virtio_bindings::virtio_ring::{VIRTIO_RING_F_EVENT_IDX, VIRTIO_RING_F_INDIRE
 
 use super::Occupant;
 use super::queue::{Layout, Queue, Signals};
-use crate::AccessFault;
+use crate::{AccessFault, RamSizes};
 use crate::dma::Pass;
 use crate::outside::Outside;
 
@@ -44,6 +44,22 @@ impl Slot {
 
     pub fn is_interrupting(&self) -> bool {
         self.registers.interrupts != 0
+    }
+
+    /// If it holds the memory device: the guest's sizes, and how much it has been offered beyond the first.
+    pub fn offered_ram(&self) -> Option<(RamSizes, u64)> {
+        let Occupant::Memory(memory) = &self.occupant else { return None };
+        Some((memory.sizes, memory.requested_bytes))
+    }
+
+    /// Has that device offer all the RAM within an extent.
+    pub fn offer_ram(&mut self, extent_bytes: u64) {
+        if let Occupant::Memory(memory) = &mut self.occupant
+            && memory.requested_bytes < memory.sizes.added_within(extent_bytes)
+        {
+            memory.requested_bytes = memory.sizes.added_within(extent_bytes);
+            self.registers.interrupts |= VIRTIO_MMIO_INT_CONFIG;
+        }
     }
 
     pub fn load(&mut self, offset: u64, bytes: u8) -> Result<u64, AccessFault> {
@@ -108,6 +124,7 @@ impl Slot {
             (VIRTIO_MMIO_QUEUE_READY, _) => queue.is_some_and(Queue::is_ready).into(),
             (VIRTIO_MMIO_INTERRUPT_STATUS, _) => self.registers.interrupts,
             (VIRTIO_MMIO_STATUS, _) => self.registers.status,
+            (VIRTIO_MMIO_CONFIG_GENERATION, _) => self.occupant.device().config_generation(),
             // There are no shared memory regions.
             (VIRTIO_MMIO_SHM_LEN_LOW..=VIRTIO_MMIO_SHM_BASE_HIGH, _) => u32::MAX,
             _ => 0,

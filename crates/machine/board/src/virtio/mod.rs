@@ -8,6 +8,7 @@ mod block;
 mod chain;
 mod console;
 mod fs;
+mod memory;
 mod mmio;
 mod net;
 mod queue;
@@ -23,6 +24,7 @@ use crate::outside::Outside;
 use block::Block;
 use console::Console;
 use fs::Fs;
+use memory::Memory;
 use net::Net;
 use queue::{Queue, Signals};
 
@@ -30,8 +32,13 @@ use queue::{Queue, Signals};
 trait Device {
     fn description(&self) -> Description;
 
-    /// The configuration space, which never changes.
+    /// The configuration space.
     fn config(&self) -> Vec<u8>;
+
+    /// A number that changes with that (section 2.5).
+    fn config_generation(&self) -> u32 {
+        0
+    }
 
     /// Forgets everything that the driver has done.
     fn reset(&mut self);
@@ -58,6 +65,9 @@ struct Description {
 }
 
 /// Whatever is in a slot, as plain data.
+///
+/// Snapshots name a variant by its position, which is so the version of a saved device. A new device, or a new layout of an
+/// old one, is a new variant at the end.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum Occupant {
     Block(Block),
@@ -65,6 +75,7 @@ enum Occupant {
     Console(Box<Console>),
     Fs(Fs),
     Vacancy(Vacancy),
+    Memory(Memory),
 }
 
 impl Occupant {
@@ -75,6 +86,7 @@ impl Occupant {
             Self::Console(console) => console.as_mut(),
             Self::Fs(fs) => fs,
             Self::Vacancy(vacancy) => vacancy,
+            Self::Memory(memory) => memory,
         }
     }
 }
@@ -115,4 +127,5 @@ fn occupants(config: &Config) -> impl Iterator<Item = Occupant> {
     disks
         .chain([Occupant::Net(Net::default()), Occupant::Console(Box::default())])
         .chain(config.has_host_files.then(|| Occupant::Fs(Fs::default())))
+        .chain((config.spare_ram_bytes > 0).then(|| Occupant::Memory(Memory::new(config.ram_sizes()))))
 }

@@ -44,6 +44,8 @@ pub(crate) enum Command {
     Abandon(NodeId),
     /// A member's disk takes no more of that parity, which is still whole.
     SecondParityStuck { view: ViewId, node: NodeId },
+    /// The operator wants the guest to have so many pages of RAM.
+    Grow(u32),
 }
 
 /// What a command did.

@@ -9,6 +9,7 @@ mod command;
 mod commits;
 mod disks;
 mod drain;
+mod growth;
 mod pair;
 mod parities;
 mod plans;
@@ -151,6 +152,7 @@ impl Ledger {
                 changes.push(Change::GoneNoted);
             }
             Command::Drain(node) => self.drain(node, changes),
+            Command::Grow(ram_pages) => self.grow(ram_pages, changes),
             Command::Excuse(node, reason) if self.can_excuse(node, reason) => {
                 self.admission.excused = Some(node);
                 changes.push(Change::Excused);

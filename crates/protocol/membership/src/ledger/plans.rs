@@ -6,6 +6,7 @@ use spanvm_units::{Member, View};
 
 use super::{Change, Ledger};
 use crate::event::Departure;
+use crate::fit::Size;
 use crate::margin::margin_of;
 use crate::planner::Planner;
 
@@ -29,8 +30,12 @@ impl Ledger {
         let least = if leaving.is_some() { before.min(1) } else { before };
         let view = self.check_plan(view, least).inspect_err(|flaw| self.void_plan(flaw, changes))?;
         let after = survives(&view, margin_of(&view));
+        let has_grown = view.shape.ram_pages > self.view.shape.ram_pages;
         self.planner = planner;
         self.enter(view, changes);
+        if has_grown {
+            self.record(format!("the nodes have room for {} of RAM", Size(self.view.shape.ram_pages.into())));
+        }
         if let Some(node) = leaving.filter(|_| after < before) {
             self.record(format!("without node {node} the guest survives one loss, and no longer two"));
         }
@@ -66,6 +71,7 @@ impl Ledger {
             view.stripes.retain(|stripe| stripe.id < abandoned.first_new_stripe);
         }
         (self.planner.leaving, self.planner.is_cramped, self.unsettled) = (None, true, false);
+        self.planner.wanted_ram_pages = None;
         self.enter(view, changes);
         self.record(format!("a move or a drain is called off, which is a bug in spanvm: {flaw}"));
     }

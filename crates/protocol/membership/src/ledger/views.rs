@@ -42,6 +42,9 @@ impl Ledger {
         let mut trial = self.planner.clone();
         self.unsettled = trial.plan(self.successor(), &self.admission.admitted()).is_some();
         self.planner.is_cramped = trial.is_cramped;
+        if !self.unsettled {
+            self.planner.wanted_ram_pages = None;
+        }
         if let Some(node) = self.planner.leaving.take_if(|_| !self.unsettled) {
             self.record(format!("the drain of node {node} is called off: {}", DrainRefused::NoRoomToMove));
             self.review_plan();
@@ -80,6 +83,7 @@ impl Ledger {
             ));
         }
         self.planner.leaving.take_if(|leaving| lost.contains(leaving));
+        self.planner.wanted_ram_pages = None;
         self.review_drain();
         let least_margin = self.spare_parities(lost).unwrap_or(0);
         let view = self.planner.fail_over(rest, lost, doubtful_disks);

@@ -51,10 +51,13 @@ impl HomeStore {
             self.parities.hold(from, sum);
         }
 
+        // A slab is blank in the view that adds it, as all are in the first.
+        let first_blank = if view.resume.is_none() { 0 } else { self.grid.shape.slabs() };
+        self.grid.shape.ram_pages = view.shape.ram_pages;
         let grid = self.grid;
-        let mut take_complete = |parity @ Parity { stripe, .. }: &Parity| {
-            let sum =
-                before.remove(stripe).or_else(|| view.resume.is_none().then(|| Sum::blank(parity, grid)));
+        let mut take_complete = |parity @ Parity { stripe, slabs, .. }: &Parity| {
+            let is_blank = slabs.iter().all(|slab| slab.0 >= first_blank);
+            let sum = before.remove(stripe).or_else(|| is_blank.then(|| Sum::blank(parity, grid)));
             sum.filter(Sum::is_complete)
                 .unwrap_or_else(|| panic!("the parity of stripe {stripe} is not complete"))
         };

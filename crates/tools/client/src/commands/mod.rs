@@ -7,6 +7,7 @@ pub(crate) mod list;
 pub(crate) mod logs;
 pub(crate) mod maintenance;
 pub(crate) mod recover;
+pub(crate) mod resize;
 pub(crate) mod resume;
 pub(crate) mod run;
 pub(crate) mod stop;

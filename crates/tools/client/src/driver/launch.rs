@@ -22,6 +22,7 @@ use crate::host::keys::load_keys;
 use crate::host::progress::{self, Step};
 use crate::record::run::Run;
 use crate::recovery::evidence::Origin;
+use crate::sizing::growth;
 use crate::sizing::machine::Machine;
 use crate::sizing::plan::allows_hub;
 use crate::sizing::protection::{Headroom, Protection};
@@ -96,8 +97,9 @@ impl Launch {
         let shape =
             Shape::new(board.vcpus as u16, Size(board.ram_bytes).pages(), members.len(), self.protect);
         let shape = Shape { interpret: self.interpret, allows_hub: allows_hub()?, ..shape };
-        let replica_bytes = self.machine.replica_bytes;
-        self.protection.first_view(shape, &members, self.node_disk, |view| match is_local {
+        let (replica_bytes, sizes) = (self.machine.replica_bytes, board.ram_sizes());
+        let most_pages = Size(sizes.extent_for(sizes.most_bytes)).pages();
+        growth::first_view(self.protection, shape, most_pages, &members, self.node_disk, |view| match is_local {
             true => Headroom::here(view, replica_bytes, folders[0].1),
             false => Headroom::of(view, replica_bytes, folders.iter().map(|&(_, free)| free)),
         })

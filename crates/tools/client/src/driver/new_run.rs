@@ -169,20 +169,12 @@ impl RunOptions {
     /// Checks that local nodes would have what they need. A server checks for itself when it is loaded.
     fn check_this_machine(&self, folder: &Path, machine: &Machine) -> Result<(), Error> {
         let NodeOptions::Local { count: nodes, memory: cap, .. } = self.nodes else { return Ok(()) };
-        let (MachineOptions { vcpus, memory, .. }, &Self { node_disk, protect, protection, .. }) =
-            (&self.machine, self);
-        let node_memory = cap.unwrap_or(generous(*memory));
-        let plan = PlanOptions {
-            vcpus: *vcpus,
-            memory: *memory,
-            nodes,
-            node_memory,
-            node_disk,
-            protect,
-            protection,
-        };
+        let &Self { machine: MachineOptions { memory, .. }, node_disk, protect, protection, .. } = self;
+        let (vcpus, most_memory) = self.machine.largest();
+        let node_memory = cap.unwrap_or(generous(most_memory));
+        let plan = PlanOptions { vcpus, memory, nodes, node_memory, node_disk, protect, protection };
         let view = cap.map(|_| plan.first_view(|_| Headroom::Scant)).transpose()?;
-        let shape = Shape::new(*vcpus as u16, memory.pages(), nodes, protect);
+        let shape = Shape::new(vcpus as u16, memory.pages(), nodes, protect);
         let needs = Needs {
             shape,
             boots_linux: self.machine.kernel.is_none(),
@@ -211,7 +203,7 @@ impl RunOptions {
         let given = given.map(absolute).collect::<Result<_, _>>()?;
         let (nodes, keys) = match &self.nodes {
             &NodeOptions::Local { memory, pin_cores, added_round_trip, .. } => {
-                let memory = memory.unwrap_or(generous(self.machine.memory));
+                let memory = memory.unwrap_or(generous(self.machine.largest().1));
                 (Nodes::Local(LocalSettings { memory, pin_cores, added_round_trip }), state.keys())
             }
             NodeOptions::Cluster { addresses, keys } => (Nodes::Cluster(addresses.clone()), absolute(keys)?),

@@ -9,7 +9,7 @@ use spanvm_board::boot::{self, Boot, NumaNode};
 use spanvm_board::{Config, DiskConfig};
 use spanvm_disk::Export;
 use spanvm_job::{INITRAMFS, JOB_COMMAND_LINE, Place, Request, SETUP_WORD, SHELL_COMMAND_LINE, Staged};
-use spanvm_membership::{View, numa_ranges};
+use spanvm_membership::{Shape, View, numa_ranges};
 use spanvm_symbols::Sources;
 use spanvm_units::{MAX_RAM_BYTES, MAX_VCPUS, PAGE_BYTES, PageNumber};
 
@@ -21,6 +21,8 @@ use crate::{Error, Size};
 pub(crate) const DATA_SERIAL: &str = "data";
 pub(crate) const ROOT_SERIAL: &str = "root";
 const MIN_RAM_BYTES: u64 = 1 << 20;
+/// Added RAM lies behind a gap.
+const MOST_GROWN_BYTES: u64 = MAX_RAM_BYTES - (1 << 30);
 /// With less, an image's Linux hangs or panics before it runs a command. These were measured from 1 to 128 vCPUs.
 const LINUX_BYTES: u64 = 32 << 20;
 const LINUX_BYTES_PER_VCPU: u64 = 1 << 20;
@@ -35,6 +37,10 @@ pub struct MachineOptions {
     pub vcpus: usize,
     /// How much RAM it has.
     pub memory: Size,
+    /// How many vCPUs it may come to have, if that is more.
+    pub max_vcpus: Option<usize>,
+    /// The same for its RAM.
+    pub max_memory: Option<Size>,
     /// A folder with a kernel and a root disk. With neither this nor `kernel`, the default image is used.
     pub image: Option<PathBuf>,
     /// A kernel, in place of the image's.
@@ -47,6 +53,13 @@ pub struct MachineOptions {
     pub disk: Option<PathBuf>,
     /// The least room on the root disk beside the inputs. Without it, there is as much as they take.
     pub scratch: Option<Size>,
+}
+
+impl MachineOptions {
+    /// The most vCPUs and RAM that the guest may come to have.
+    pub(crate) fn largest(&self) -> (usize, Size) {
+        (self.max_vcpus.unwrap_or(self.vcpus), self.max_memory.unwrap_or(self.memory))
+    }
 }
 
 /// A machine whose files can all be read.
@@ -86,7 +99,7 @@ impl Machine {
         let start_of_line = match image {
             Some(_) if has_job => Some(JOB_COMMAND_LINE),
             Some(_) => Some(SHELL_COMMAND_LINE),
-            None if needs_image => return Err(Error::NeedsImage),
+            None if needs_image || options.largest() != (options.vcpus, options.memory) => return Err(Error::NeedsImage),
             None => None,
         };
         let has_setup = needs_image || !request.shares.is_empty() || !request.environment.is_empty();
@@ -97,8 +110,10 @@ impl Machine {
         if initrd.is_some() && (has_job || needs_setup) {
             return Err(Error::InitrdWithoutRunner);
         }
+        let board = Config { has_host_files: request.has_shares(), ..board(options)? };
+        let (vcpus, first_vcpus) = (board.vcpus, (board.spare_vcpus > 0).then(|| format!("maxcpus={}", options.vcpus)));
         let mut machine = Self {
-            board: Config { has_host_files: request.has_shares(), ..board(options)? },
+            board,
             disk_files: Vec::new(),
             replica_bytes: 0,
             grown_root_bytes: None,
@@ -112,6 +127,7 @@ impl Machine {
                     start_of_line,
                     needs_setup.then_some(SETUP_WORD),
                     size.as_deref(),
+                    first_vcpus.as_deref(),
                     options.append.as_deref(),
                 ]
                 .into_iter()
@@ -120,9 +136,9 @@ impl Machine {
             .join(" "),
         };
         if options.kernel.is_none() {
-            check_linux_can_use(options.vcpus)?;
+            check_linux_can_use(vcpus)?;
         }
-        let least = Size(LINUX_BYTES + options.vcpus as u64 * LINUX_BYTES_PER_VCPU);
+        let least = Size(LINUX_BYTES + vcpus as u64 * LINUX_BYTES_PER_VCPU);
         if options.kernel.is_none() && options.memory < least {
             return Err(Error::TooSmallForLinux { memory: options.memory, least });
         }
@@ -185,7 +201,9 @@ impl Machine {
 
     /// What RAM holds at power-on, with a device tree that shows the guest where the first view puts it.
     pub fn boot(&self, view: &View) -> Result<Boot, Error> {
-        let ranges = numa_ranges(view).into_iter().map(|range| NumaNode {
+        // A guest that has no later view has the room for all that it may be given.
+        let shape = Shape { ram_pages: Size(self.board.ram_bytes).pages(), ..view.shape };
+        let ranges = numa_ranges(&View { shape, ..view.clone() }).into_iter().map(|range| NumaNode {
             vcpus: range.vcpus,
             ram: PageNumber(range.pages.start).address()..PageNumber(range.pages.end).address(),
         });
@@ -209,11 +227,19 @@ pub(crate) fn check_size(vcpus: usize, memory: Size) -> Result<(), Error> {
     Ok(())
 }
 
-fn board(&MachineOptions { vcpus, memory, .. }: &MachineOptions) -> Result<Config, Error> {
+fn board(options: &MachineOptions) -> Result<Config, Error> {
+    let (&MachineOptions { vcpus, memory, .. }, (most_vcpus, most_memory)) = (options, options.largest());
     check_size(vcpus, memory)?;
+    if !(vcpus..=MAX_VCPUS).contains(&most_vcpus) {
+        return Err(Error::Limit("cpus", format!("{vcpus} to {MAX_VCPUS}")));
+    } else if !(memory.0..=MOST_GROWN_BYTES.max(memory.0)).contains(&most_memory.0) {
+        return Err(Error::Limit("memory", format!("{memory} to {}", Size(MOST_GROWN_BYTES.max(memory.0)))));
+    }
     Ok(Config {
-        vcpus,
+        vcpus: most_vcpus,
+        spare_vcpus: most_vcpus - vcpus,
         ram_bytes: memory.0,
+        spare_ram_bytes: most_memory.0 - memory.0,
         disks: Vec::new(),
         has_host_files: false,
         wall_clock_at_boot_ns: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64,

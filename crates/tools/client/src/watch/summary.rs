@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 
 use rustix::fs::{Mode, OFlags, openat};
 use spanvm_control::Connection;
-use spanvm_job::{close_written, open_resolved};
+use spanvm_job::{Job, close_written, open_resolved};
 use spanvm_watch::Summary;
 
 use super::samples::Samples;
@@ -76,5 +76,5 @@ fn gather(state: &StateFolder, run: &Run) -> Result<Summary, Error> {
         fan_out(roster.members(), |member| Connection::open(member.address, &keys, PATIENCE)?.describe());
     let members: Vec<_> = answers.into_iter().flatten().filter(|node| node.guest(run.id).is_some()).collect();
     let silent = roster.members().map(|it| it.id).filter(|&id| members.iter().all(|it| it.member.id != id));
-    Ok(Summary::new(since(run.began), job_began(state).map(since), &members, silent.collect()))
+    Ok(Summary::new(since(run.began), job_began(state).map(since), Job::peak_memory_bytes(&state.job()), &members, silent.collect()))
 }

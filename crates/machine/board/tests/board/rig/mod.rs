@@ -33,6 +33,7 @@ pub fn config(vcpus: usize) -> Config {
         has_host_files: false,
         wall_clock_at_boot_ns: BOOT_TIME_NS,
         rng_seed: [7; 32],
+        ..Config::default()
     }
 }
 
