@@ -48,7 +48,10 @@ impl View {
         let shapes = shapes.map(|it| Shape { ram_pages: it.ram_pages.max(self.shape.ram_pages), ..it });
         require!(self.id == before.id.next() && shapes.contains(&self.shape), "it is not the next view");
         let has_grown = self.shape.ram_pages > before.shape.ram_pages;
-        require!(!has_grown || self.members.iter().all(|it| before.member(it.id).is_some()), "a joiner grows");
+        require!(
+            !has_grown || self.members.iter().all(|it| before.member(it.id).is_some()),
+            "a joiner grows"
+        );
         require!(self.resume.is_some(), "it starts from no commit");
 
         let found = before.successor(whole);

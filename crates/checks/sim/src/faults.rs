@@ -28,6 +28,8 @@ const AFTERMATH: Duration = Duration::from_secs(2);
 /// The engine's, in a failover's view.
 pub(crate) const RECOVERY_GRACE: Duration = Duration::from_secs(1);
 pub(crate) const LOOK_AGAIN: Duration = Duration::from_millis(20);
+/// From this seed on, the guest is given more RAM shortly before each fault.
+pub const FIRST_GROWING_SEED: u64 = 1 << 62;
 const LOOK_CLOSELY: Duration = Duration::from_millis(1);
 
 #[derive(Debug)]
@@ -39,6 +41,8 @@ pub(crate) enum Fault {
     SurvivableCrash,
     Pair(Step),
     Promised(promised::Step),
+    /// A member is asked for more RAM.
+    Grow,
     Resume(NodeId),
     Heal(NodeId, NodeId),
     /// A new process on the server of an old one. It remembers nothing, whatever its disk holds.
@@ -95,6 +99,19 @@ impl World {
     pub fn plan_fault(&mut self) {
         let delay = self.scenario.length.mul_f64(self.rng.random_range(0.0..0.5));
         self.plan(self.now + delay, Event::Fault(Fault::Next));
+        if self.seed >= FIRST_GROWING_SEED {
+            let lead = Duration::from_millis(self.rng.random_range(0..300));
+            self.plan(self.now + delay.saturating_sub(lead), Event::Fault(Fault::Grow));
+        }
+    }
+
+    fn grow(&mut self) {
+        let ram_pages = self.view.shape.ram_pages + self.rng.random_range(1..40);
+        if let Some(asked) = self.any_member().filter(|id| !self.nodes[id].paused) {
+            let answer = self.nodes[&asked].engine.grow(ram_pages);
+            self.note(format!("the guest is to have {ram_pages} pages: {answer:?}"));
+            self.plan_turn(asked, self.now);
+        }
     }
 
     pub fn handle_new_view(&mut self, has_lost_member: bool) {
@@ -130,6 +147,7 @@ impl World {
 
     pub fn inject(&mut self, fault: Fault) {
         match fault {
+            Fault::Grow => return self.grow(),
             Fault::Pair(step) => return self.take_pair_step(step),
             Fault::Promised(step) => return self.take_step(step),
             Fault::Next if self.scenario.setup.faults == Faults::Pairs => {

@@ -24,6 +24,7 @@ mod world;
 use std::fmt;
 use std::time::Duration;
 
+pub use faults::FIRST_GROWING_SEED;
 pub use pairs::PAIR_SEEDS;
 pub use scenario::{Cores, Faults, Frames, Setup, Work};
 pub use spanvm_engine::{Lending, LineUse, Switches};
@@ -89,6 +90,8 @@ pub struct Coverage {
     pub views: u64,
     /// Of those, the ones that rebuilt lost slabs from a stripe of several.
     pub rebuilds: u64,
+    /// Views that added RAM.
+    pub growths: u64,
     /// And the ones that had no room for some parity.
     pub views_without_parity: u64,
     /// And the ones whose new parity was given up, since a node had not the room that it had reported.
@@ -224,6 +227,7 @@ impl fmt::Display for Report {
 impl std::ops::AddAssign for Coverage {
     fn add_assign(&mut self, other: Self) {
         self.handovers += other.handovers;
+        self.growths += other.growths;
         self.line_handovers += other.line_handovers;
         self.word_handovers += other.word_handovers;
         self.line_recalls += other.line_recalls;

@@ -365,6 +365,7 @@ impl World {
         }
         let covered: BTreeSet<_> = view.stripes.iter().flat_map(|stripe| &stripe.slabs).collect();
         self.coverage.views_without_parity += u64::from(covered.len() < view.homes.len());
+        self.coverage.growths += u64::from(view.shape.ram_pages > self.view.shape.ram_pages);
         let members: Vec<u32> = view.members.iter().map(|member| member.id.0).collect();
         self.note(format!("view {} of {members:?} starts from epoch {commit}", view.id));
         self.ledger.enter(view.id, commit);

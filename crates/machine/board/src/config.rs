@@ -30,7 +30,10 @@ pub struct Config {
 impl Config {
     /// How much RAM the guest has at first, and at most.
     pub fn ram_sizes(&self) -> RamSizes {
-        RamSizes { boot_bytes: self.ram_bytes, most_bytes: self.ram_bytes.saturating_add(self.spare_ram_bytes) }
+        RamSizes {
+            boot_bytes: self.ram_bytes,
+            most_bytes: self.ram_bytes.saturating_add(self.spare_ram_bytes),
+        }
     }
 }
 

@@ -71,7 +71,9 @@ impl DoesNotFit {
     /// How much more the node would need.
     pub(crate) fn lack(&self) -> Size {
         Size(match self.file_pages {
-            (0, _) => (self.home_pages + self.parity_pages + self.reserve_pages).saturating_sub(self.budget_pages),
+            (0, _) => {
+                (self.home_pages + self.parity_pages + self.reserve_pages).saturating_sub(self.budget_pages)
+            }
             (needed, allowed) => needed.saturating_sub(allowed),
         })
     }

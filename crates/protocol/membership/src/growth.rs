@@ -25,7 +25,9 @@ pub enum GrowthRefused {
     #[error("a node lacks {}, so add a node first: {}", .0.lack(), .0)]
     NoRoom(DoesNotFit),
     /// The new slabs would have fewer parities than the old.
-    #[error("the nodes' memory and folders lack the room for its parity: free some disk there, or add a node first")]
+    #[error(
+        "the nodes' memory and folders lack the room for its parity: free some disk there, or add a node first"
+    )]
     NoRoomForParity,
     /// It has lost a node, and has no parity.
     #[error("the guest is not protected now: add a node first")]
@@ -62,7 +64,8 @@ fn with_ram(view: &View, ram_pages: u32, next_stripe: &mut StripeId) -> Result<V
     }
     check_fit(grown.shape, &grown.members, &grown.homes, &grown.stripes).map_err(GrowthRefused::NoRoom)?;
     let loads = grown.loads();
-    let has_room = |member: &Member| loads.get(&member.id).is_none_or(|&it| Room::fits(grown.shape, member, it));
+    let has_room =
+        |member: &Member| loads.get(&member.id).is_none_or(|&it| Room::fits(grown.shape, member, it));
     if view.shape.protect && (margin_of(&grown) < margin_of(view) || !grown.members.iter().all(has_room)) {
         return Err(GrowthRefused::NoRoomForParity);
     }

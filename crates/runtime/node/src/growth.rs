@@ -12,7 +12,9 @@ pub(crate) fn request(guest: &Guest, total_bytes: u64) -> Result<Option<u64>, St
     let (sizes, added_bytes) = match guest.with_board(view.id, |board, _| board.offered_ram()) {
         None => return Ok(None),
         Some(None) if total_bytes == room_bytes => return Ok(Some(0)),
-        Some(None) => return Err(format!("it has {}, and was run with no larger --max-memory", Bytes(room_bytes))),
+        Some(None) => {
+            return Err(format!("it has {}, and was run with no larger --max-memory", Bytes(room_bytes)));
+        }
         Some(Some(offered)) => offered,
     };
     if total_bytes > sizes.most_bytes {
@@ -21,9 +23,11 @@ pub(crate) fn request(guest: &Guest, total_bytes: u64) -> Result<Option<u64>, St
         return Err(format!("it has {}, and cannot shrink", Bytes(sizes.boot_bytes + added_bytes)));
     }
     match sizes.extent_for(total_bytes) {
-        extent if extent <= room_bytes => {
-            Ok(guest.with_board(view.id, |board, _| board.offer_ram(extent)).map(|()| sizes.added_for(total_bytes)))
+        extent if extent <= room_bytes => Ok(guest
+            .with_board(view.id, |board, _| board.offer_ram(extent))
+            .map(|()| sizes.added_for(total_bytes))),
+        extent => {
+            guest.grow((extent / PAGE_BYTES as u64) as u32).map(|()| None).map_err(|why| why.to_string())
         }
-        extent => guest.grow((extent / PAGE_BYTES as u64) as u32).map(|()| None).map_err(|why| why.to_string()),
     }
 }

@@ -14,7 +14,8 @@ use spanvm_disk::{Catalog, DiskSpec, Extent, Import};
 use spanvm_engine::BootSpec;
 use spanvm_transport::ClientStream;
 use spanvm_units::{
-    LOG_PAGES_PER_PARITY_PAGE, Load, MAX_RAM_BYTES, MAX_STRIPE_WIDTH, PAGE_BYTES, PageNumber, REPLICAS, Room, View,
+    LOG_PAGES_PER_PARITY_PAGE, Load, MAX_RAM_BYTES, MAX_STRIPE_WIDTH, PAGE_BYTES, PageNumber, REPLICAS, Room,
+    View,
 };
 
 use crate::guest::Origin;

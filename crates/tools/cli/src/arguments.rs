@@ -531,7 +531,18 @@ impl From<Run> for RunOptions {
         let environment = run.environment.variables();
         let vcpus = run.cpus.unwrap_or(nodes.count());
         Self {
-            machine: MachineOptions { vcpus, memory, max_vcpus: run.max_cpus, max_memory: run.max_memory, image, kernel, initrd, append, disk, scratch },
+            machine: MachineOptions {
+                vcpus,
+                memory,
+                max_vcpus: run.max_cpus,
+                max_memory: run.max_memory,
+                image,
+                kernel,
+                initrd,
+                append,
+                disk,
+                scratch,
+            },
             nodes,
             node_disk: run.node_disk,
             protect: !run.no_protect,

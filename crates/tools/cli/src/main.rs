@@ -117,7 +117,9 @@ fn execute(Arguments { command, mut reserved, .. }: Arguments) -> Result<u8> {
         Command::AddNode { state, node_memory } => {
             writeln!(io::stdout(), "{}", client::add_node(&find(state)?, node_memory)?)?;
         }
-        Command::Resize { state, cluster, memory, cpus } => client::resize(&target(state, cluster)?, cpus, memory)?,
+        Command::Resize { state, cluster, memory, cpus } => {
+            client::resize(&target(state, cluster)?, cpus, memory)?
+        }
         Command::Evict { state, cluster, nodes } => client::evict(&target(state, cluster)?, &nodes)?,
         Command::Drain { state, cluster, node } => client::drain(&target(state, cluster)?, node)?,
         Command::RecoverDisk { from, run, stale, to: Some(to), unchecked, .. } if !from.is_empty() => {

@@ -118,7 +118,9 @@ impl fmt::Display for Summary {
         writeln!(
             f,
             "peak memory was {}{all} over {}, and at most {most} on one{}",
-            self.guest_peak_bytes.map(|it| format!("{} in the guest, ", bytes(it as f64))).unwrap_or_default(),
+            self.guest_peak_bytes
+                .map(|it| format!("{} in the guest, ", bytes(it as f64)))
+                .unwrap_or_default(),
             plural(self.nodes.len(), "node"),
             match self.silent_nodes.len() {
                 0 => String::new(),

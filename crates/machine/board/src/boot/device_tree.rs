@@ -89,7 +89,8 @@ impl Machine<'_> {
     fn cpus(&self, tree: &mut FdtWriter) -> Result<(), Error> {
         cells(tree, 1, 0)?;
         tree.property_u32("timebase-frequency", GuestTime::TICKS_PER_SECOND as u32)?;
-        let harts = (0..).zip(self.numa).flat_map(|(id, numa)| numa.vcpus.clone().map(move |hart| (id, hart)));
+        let harts =
+            (0..).zip(self.numa).flat_map(|(id, numa)| numa.vcpus.clone().map(move |hart| (id, hart)));
         let mut harts = Vec::from_iter(harts);
         if self.config.spare_vcpus > 0 {
             // Linux numbers its CPUs in this order. However many of the first it uses, each NUMA node has its share.

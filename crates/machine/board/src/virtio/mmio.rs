@@ -9,9 +9,9 @@ use virtio_bindings::virtio_ring::{VIRTIO_RING_F_EVENT_IDX, VIRTIO_RING_F_INDIRE
 
 use super::Occupant;
 use super::queue::{Layout, Queue, Signals};
-use crate::{AccessFault, RamSizes};
 use crate::dma::Pass;
 use crate::outside::Outside;
+use crate::{AccessFault, RamSizes};
 
 const MAGIC: u32 = u32::from_le_bytes(*b"virt");
 const VERSION: u32 = 2;

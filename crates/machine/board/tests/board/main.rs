@@ -5,6 +5,7 @@ mod boot;
 mod console;
 mod fs;
 mod hostile;
+mod memory;
 mod net;
 mod plic;
 mod ports;

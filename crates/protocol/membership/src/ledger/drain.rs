@@ -68,7 +68,8 @@ impl Ledger {
         }
         match self.check_drain(node) {
             Ok(()) => {
-                (self.planner.leaving, self.planner.wanted_ram_pages, self.unsettled) = (Some(node), None, true);
+                (self.planner.leaving, self.planner.wanted_ram_pages, self.unsettled) =
+                    (Some(node), None, true);
                 self.record(format!("node {node} is being drained"));
                 self.review();
             }

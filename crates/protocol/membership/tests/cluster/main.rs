@@ -4,6 +4,7 @@
 
 mod failover;
 mod freeze;
+mod growth;
 mod keepalives;
 mod large_packets;
 mod moves;

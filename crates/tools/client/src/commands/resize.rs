@@ -27,7 +27,9 @@ pub fn resize(subject: &Subject, vcpus: Option<u16>, memory: Option<Size>) -> Re
     let (most, present) = (target.status()?.shape.vcpus, take_up(&target, 0, 0)?);
     match vcpus {
         Some(vcpus) if vcpus > most => Err(format!("it may have {most} vCPUs at most, by its --max-cpus")),
-        Some(vcpus) if u32::from(vcpus) < present => Err(format!("it has {present} vCPUs, and cannot shrink")),
+        Some(vcpus) if u32::from(vcpus) < present => {
+            Err(format!("it has {present} vCPUs, and cannot shrink"))
+        }
         _ => Ok(()),
     }
     .map_err(Error::ResizeRefused)?;

@@ -99,10 +99,17 @@ impl Launch {
         let shape = Shape { interpret: self.interpret, allows_hub: allows_hub()?, ..shape };
         let (replica_bytes, sizes) = (self.machine.replica_bytes, board.ram_sizes());
         let most_pages = Size(sizes.extent_for(sizes.most_bytes)).pages();
-        growth::first_view(self.protection, shape, most_pages, &members, self.node_disk, |view| match is_local {
-            true => Headroom::here(view, replica_bytes, folders[0].1),
-            false => Headroom::of(view, replica_bytes, folders.iter().map(|&(_, free)| free)),
-        })
+        growth::first_view(
+            self.protection,
+            shape,
+            most_pages,
+            &members,
+            self.node_disk,
+            |view| match is_local {
+                true => Headroom::here(view, replica_bytes, folders[0].1),
+                false => Headroom::of(view, replica_bytes, folders.iter().map(|&(_, free)| free)),
+            },
+        )
     }
 
     /// The first few nodes whose folders have room for a replica, beside their files of memory. Local nodes share theirs.

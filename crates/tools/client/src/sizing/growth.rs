@@ -23,9 +23,11 @@ pub(crate) fn first_view(
     if most_pages == shape.ram_pages {
         return protection.first_view(shape, members, node_disk, headroom);
     }
-    let as_if = (most_pages / SHARE_OF_MOST).clamp(shape.ram_pages, shape.ram_pages.saturating_mul(MOST_TIMES_FIRST));
+    let as_if =
+        (most_pages / SHARE_OF_MOST).clamp(shape.ram_pages, shape.ram_pages.saturating_mul(MOST_TIMES_FIRST));
     let shape = Shape { slab_pages: Shape::new(shape.vcpus, as_if, members.len(), true).slab_pages, ..shape };
-    let largest = protection.first_view(Shape { ram_pages: most_pages, ..shape }, members, node_disk, &headroom);
+    let largest =
+        protection.first_view(Shape { ram_pages: most_pages, ..shape }, members, node_disk, &headroom);
     if shape.protect {
         // A second parity stays where it is put, so it must not take room that the guest may come to need.
         let medium = largest.ok().and_then(|view| view.shape.tolerance.second_parity);
@@ -34,7 +36,11 @@ pub(crate) fn first_view(
             headroom => headroom,
         });
     }
-    let advice = |error: Error| error.with_advice("no node can join a guest without protection, so its --max-memory must fit now".into());
+    let advice = |error: Error| {
+        error.with_advice(
+            "no node can join a guest without protection, so its --max-memory must fit now".into(),
+        )
+    };
     let shape = Shape { ram_pages: shape.ram_pages, ..largest.map_err(advice)?.shape };
     let first = spanvm_membership::first_view(shape, members.into()).map_err(Error::DoesNotFit)?;
     first_view_with_ram(&first, most_pages).map_err(|why| advice(Error::ResizeRefused(why.to_string())))

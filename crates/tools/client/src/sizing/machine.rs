@@ -99,7 +99,9 @@ impl Machine {
         let start_of_line = match image {
             Some(_) if has_job => Some(JOB_COMMAND_LINE),
             Some(_) => Some(SHELL_COMMAND_LINE),
-            None if needs_image || options.largest() != (options.vcpus, options.memory) => return Err(Error::NeedsImage),
+            None if needs_image || options.largest() != (options.vcpus, options.memory) => {
+                return Err(Error::NeedsImage);
+            }
             None => None,
         };
         let has_setup = needs_image || !request.shares.is_empty() || !request.environment.is_empty();
@@ -111,7 +113,8 @@ impl Machine {
             return Err(Error::InitrdWithoutRunner);
         }
         let board = Config { has_host_files: request.has_shares(), ..board(options)? };
-        let (vcpus, first_vcpus) = (board.vcpus, (board.spare_vcpus > 0).then(|| format!("maxcpus={}", options.vcpus)));
+        let (vcpus, first_vcpus) =
+            (board.vcpus, (board.spare_vcpus > 0).then(|| format!("maxcpus={}", options.vcpus)));
         let mut machine = Self {
             board,
             disk_files: Vec::new(),

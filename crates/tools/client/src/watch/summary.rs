@@ -76,5 +76,11 @@ fn gather(state: &StateFolder, run: &Run) -> Result<Summary, Error> {
         fan_out(roster.members(), |member| Connection::open(member.address, &keys, PATIENCE)?.describe());
     let members: Vec<_> = answers.into_iter().flatten().filter(|node| node.guest(run.id).is_some()).collect();
     let silent = roster.members().map(|it| it.id).filter(|&id| members.iter().all(|it| it.member.id != id));
-    Ok(Summary::new(since(run.began), job_began(state).map(since), Job::peak_memory_bytes(&state.job()), &members, silent.collect()))
+    Ok(Summary::new(
+        since(run.began),
+        job_began(state).map(since),
+        Job::peak_memory_bytes(&state.job()),
+        &members,
+        silent.collect(),
+    ))
 }

@@ -199,6 +199,12 @@ impl World {
         answer
     }
 
+    pub fn grow(&mut self, asker: NodeId, ram_pages: u32) -> Result<(), spanvm_membership::GrowthRefused> {
+        let answer = self.nodes.get_mut(&asker).unwrap().membership.request_growth(ram_pages);
+        self.pump(asker);
+        answer
+    }
+
     pub fn set_disk(&mut self, node: NodeId, is_bad: bool) {
         self.nodes.get_mut(&node).unwrap().engine.has_bad_disk = is_bad;
     }
