@@ -319,9 +319,9 @@ int finish_command(const struct request *request, bool keeps_files) {
     do
         kill(-1, SIGKILL);
     while (wait(NULL) > 0);
-    if (!drain_connections() && cut_status == 0) {
+    if (!(drain_calls() && drain_connections()) && cut_status == 0) {
         snprintf(complaint, sizeof complaint,
-                 "spanvm: a caller of a forwarded port took nothing for %d s, and lacks the end of what it was sent\n", STALL_S);
+                 "spanvm: a caller of a forwarded port, or a server, took nothing for %d s, and lacks the end of what it was sent\n", STALL_S);
         cut_status = OWN_ERROR;
     }
     return status != 0 ? shell_status(status) : cut_status;

@@ -66,6 +66,17 @@ static void start_visit(int socket, char *boot_memory_bytes) {
     pthread_mutex_unlock(&lock);
 }
 
+// The guest has the address of a --reach itself, so any of its processes could call from there.
+static bool is_visitor(struct sockaddr_in caller) {
+    if (ntohl(caller.sin_addr.s_addr) >> VISITOR_BITS != VISITORS >> VISITOR_BITS)
+        return false;
+    int probe = socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+    caller.sin_port = 0;
+    bool is_own = bind(probe, &caller, sizeof caller) == 0;
+    close(probe);
+    return !is_own;
+}
+
 // Returns only if the kernel has no network, which is no reason to end a job.
 void *listen_for_visits(void *unused) {
     struct sockaddr_in address = {.sin_family = AF_INET, .sin_port = htons(VISIT_PORT)};
@@ -83,7 +94,7 @@ void *listen_for_visits(void *unused) {
             usleep(RETRY_US);
             continue;
         }
-        if (ntohl(address.sin_addr.s_addr) >> VISITOR_BITS == VISITORS >> VISITOR_BITS) {
+        if (is_visitor(address)) {
             tune(socket);
             start_visit(socket, boot_memory_bytes);
         }

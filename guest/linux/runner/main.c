@@ -42,6 +42,8 @@ static struct request receive_request(void) {
             mount_workdir(record.header.number, record.name, record.data, record.header.mode);
         } else if (record.header.kind == MOUNT_DISK) {
             mount_data_disk(record.name);
+        } else if (record.header.kind == REACH) {
+            add_server(record);
         } else {
             receive_entry(record);
         }
@@ -109,6 +111,8 @@ static void run_job(void) {
     if (chdir("/job") != 0)
         fail("enter", "/job");
     struct request request = receive_request();
+    if (has_servers())
+        start_thread(take_calls, NULL);
     bool has_data_disks = find_data_disks();
     make_results_folder();
     begin_marking_covered();
@@ -141,6 +145,8 @@ static void set_up_for_shell(void) {
     fail_on_console();
     open_ports();
     receive_request();
+    if (has_servers() && fork() == 0)
+        take_calls(NULL);
     execl("/usr/bin/busybox", "busybox", "init", NULL);
     fail("start", "init");
 }

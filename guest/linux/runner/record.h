@@ -35,6 +35,7 @@ enum kind {
     WORKDIR,
     REMOVE,
     MOUNT_DISK,
+    REACH,
 };
 
 // What a share's mount point has beneath its mount, so that a kept disk tells it from a file or folder of the job's.

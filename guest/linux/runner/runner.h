@@ -137,6 +137,12 @@ bool are_shares_held_up(void);
 struct unsent count_unsent(void);
 bool drain_connections(void);
 
+// reach.c
+void add_server(struct record record);
+bool has_servers(void);
+_Noreturn void *take_calls(void *unused);
+bool drain_calls(void);
+
 // leftovers.c
 size_t list_leftovers(char names[static NAMES_BYTES]);
 uint64_t look_ms(uint64_t began_ms);

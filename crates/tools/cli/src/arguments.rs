@@ -9,7 +9,7 @@ use std::time::Duration;
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use clap::{Args, Parser, Subcommand, value_parser};
 use spanvm_client::{MachineOptions, NodeName, NodeOptions, RunId, RunOptions, Size};
-use spanvm_forward::Forward;
+use spanvm_forward::{Forward, Reach};
 
 use crate::image::Image;
 use crate::plan::Plan;
@@ -437,6 +437,9 @@ pub struct Run {
     /// Lead a port on this machine's loopback to one of the guest's
     #[arg(long, value_name = "HOST_PORT:GUEST_PORT")]
     forward: Vec<Forward>,
+    /// Let the guest make TCP connections to this server, by way of this machine. It can make no others
+    #[arg(long, value_name = "HOST:PORT")]
+    reach: Vec<Reach>,
     /// A file or folder to copy into the guest, at /job/NAME
     #[arg(long = "in", value_name = "SOURCE[:NAME]")]
     inputs: Vec<PathBuf>,
@@ -564,6 +567,7 @@ impl From<Run> for RunOptions {
             workdir: run.workdir,
             detach: run.detach,
             forwards: run.forward,
+            reaches: run.reach,
             state: run.state.state,
             summary: run.summary,
         }

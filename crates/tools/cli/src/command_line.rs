@@ -57,11 +57,12 @@ fn read_cluster_file(words: &[OsString]) -> Result<(Vec<OsString>, Vec<PathBuf>)
     Ok((flags.collect(), [vec![path.clone()], cluster_file::paths(&text, folder)].concat()))
 }
 
-/// For a flag that adds to the file's list, what one of its values sets: a variable, or a path in the guest.
+/// For a flag that adds to the file's list, what one of its values sets: a variable, a path in the guest, or a server.
 fn name_in_list(id: &clap::Id, value: &[u8]) -> Option<PathBuf> {
     match id.as_str() {
         "env" => value.split(|&byte| byte == b'=').next().map(|name| OsStr::from_bytes(name).into()),
         "shares" => Some(Place::guest_path_of(OsStr::from_bytes(value).as_ref())),
+        "reach" => Some(OsStr::from_bytes(value).into()),
         _ => None,
     }
 }

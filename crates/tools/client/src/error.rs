@@ -60,7 +60,7 @@ pub enum Error {
     ImageTooSmall { job_bytes: u64, most_bytes: u64 },
     #[error("--summary would replace {}, which the run reads or writes: name another file", .0.display())]
     SummaryInUse(PathBuf),
-    #[error("a COMMAND, --in, --scratch and growing need an image: give --image")]
+    #[error("a COMMAND, --in, --scratch, --reach and growing need an image: give --image")]
     NeedsImage,
     #[error(
         "--initrd takes the place of the runner, which a COMMAND and its inputs need: build the drivers into the kernel"

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use mio::net::TcpListener;
 use mio::unix::SourceFd;
-use mio::{Events, Interest, Poll, Token};
+use mio::{Events, Interest, Poll, Token, Waker};
 use rustix::process::{Resource, getrlimit};
 use smoltcp::iface::{Config, Interface, SocketHandle, SocketSet};
 use smoltcp::socket::tcp::{Socket, State};
@@ -22,12 +22,13 @@ use crate::callers::Callers;
 use crate::clock::Clock;
 use crate::connection::{self, Connection};
 use crate::orphans::Orphans;
+use crate::reach::{IDLE_LINES, LINE_PORT, Line, Servers};
 use crate::recovery::Recovery;
 use crate::wire::{ToGuest, Wire};
 use crate::{Forward, GUEST_ADDRESS, Station, backlog, fin, listen};
 
 /// A connection's token is its port on the gateway, so these are free.
-pub const WAKER: Token = Token(0);
+const WAKER: Token = Token(0);
 const LISTENERS: Token = Token(1);
 const GATEWAY_PORTS: RangeInclusive<u16> = 16_384..=u16::MAX;
 
@@ -52,6 +53,7 @@ pub struct Port {
 
 pub struct Gateway {
     poll: Poll,
+    pub waker: Arc<Waker>,
     ports: Vec<Port>,
     from_guest: backlog::Receiver,
     wire: Wire,
@@ -60,6 +62,11 @@ pub struct Gateway {
     sockets: SocketSet<'static>,
     /// By their port on the gateway.
     connections: HashMap<u16, Connection>,
+    /// What the guest may have it call, if anything.
+    pub servers: Option<Arc<Servers>>,
+    lines: Vec<Line>,
+    /// Set when an idle line has failed, as all do until the runner listens. The next is opened after a while.
+    is_line_refused: bool,
     /// Any local user may call, so callers get no more than half of the files that the client may open.
     max_connections: usize,
     /// Sockets in TIME-WAIT or with a reset to send, the oldest first, with their ports.
@@ -82,11 +89,11 @@ pub struct Gateway {
 impl Gateway {
     pub fn new(
         station: Station,
-        poll: Poll,
         mut ports: Vec<Port>,
         from_guest: backlog::Receiver,
         to_guest: ToGuest,
     ) -> io::Result<Self> {
+        let poll = Poll::new()?;
         for port in &mut ports {
             poll.registry().register(&mut port.listener, LISTENERS, Interest::READABLE)?;
         }
@@ -99,6 +106,7 @@ impl Gateway {
         interface.update_ip_addrs(|addresses| addresses.extend([IpCidr::new(station.address.into(), 8)]));
         let max_files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         Ok(Self {
+            waker: Waker::new(poll.registry(), WAKER)?.into(),
             poll,
             ports,
             from_guest,
@@ -107,6 +115,9 @@ impl Gateway {
             interface,
             sockets: SocketSet::new(Vec::new()),
             connections: HashMap::new(),
+            servers: None,
+            lines: Vec::new(),
+            is_line_refused: false,
             max_connections: MAX_CONNECTIONS.min(max_files as usize / 2),
             closing: Vec::new(),
             last_port: rand::random_range(GATEWAY_PORTS),
@@ -126,6 +137,7 @@ impl Gateway {
         loop {
             let more_frames = self.take_frames();
             self.retry();
+            self.pump_lines();
             self.pump();
             self.owed.store(self.count_owed(), Ordering::SeqCst);
             self.accept();
@@ -172,7 +184,7 @@ impl Gateway {
         if self.retried.elapsed() < RETRY {
             return;
         }
-        self.retried = Instant::now();
+        (self.retried, self.is_line_refused) = (Instant::now(), false);
         // Linux announces room only when a third of a socket's buffer is free, which takes a slow caller minutes.
         let owing = self.connections.values_mut().filter(|it| it.owed(self.sockets.get(it.handle)) > 0);
         owing.for_each(Connection::handle_ready);
@@ -199,6 +211,39 @@ impl Gateway {
             }
             !over
         });
+    }
+
+    fn pump_lines(&mut self) {
+        let Some(servers) = self.servers.clone() else { return };
+        for mut line in std::mem::take(&mut self.lines) {
+            let pumped = line.pump(self.sockets.get_mut(line.handle), &servers, &self.waker);
+            match pumped.and_then(|host| host.map(|host| self.join(host, line.port, line.handle)).transpose())
+            {
+                Ok(None) => self.lines.push(line),
+                Ok(Some(())) => {}
+                Err(_) => {
+                    self.is_line_refused |= line.is_idle();
+                    self.abort(line.port, line.handle);
+                }
+            }
+        }
+        while !self.is_line_refused && self.lacks_lines() {
+            let (port, handle) = self.call_guest(LINE_PORT);
+            self.lines.push(Line::new(port, handle));
+        }
+    }
+
+    fn lacks_lines(&self) -> bool {
+        self.servers.is_some()
+            && self.stopping_since.is_none()
+            && self.lines.iter().filter(|line| line.is_idle()).count() < IDLE_LINES
+            && self.connections.len() + self.lines.len() < self.max_connections
+    }
+
+    fn abort(&mut self, port: u16, handle: SocketHandle) {
+        self.sockets.get_mut::<Socket>(handle).abort();
+        self.closing.push((port, handle));
+        self.orphans.note(port, None);
     }
 
     fn forget_closed(&mut self) {
@@ -246,18 +291,26 @@ impl Gateway {
 
     /// Joins a socket that does not block to a new connection with the guest.
     pub fn open(&mut self, host: HostSocket, guest_port: u16) -> io::Result<()> {
-        let port = self.next_free_port();
+        let (port, handle) = self.call_guest(guest_port);
+        self.join(host, port, handle).inspect_err(|_| self.abort(port, handle))
+    }
+
+    /// Returns the new connection's port on the gateway too.
+    fn call_guest(&mut self, guest_port: u16) -> (u16, SocketHandle) {
+        let (port, mut guest) = (self.next_free_port(), connection::new_socket());
+        // It fails only for the port 0, and a socket that stays closed is found to be over.
+        let _ = guest.connect(self.interface.context(), (GUEST_ADDRESS, guest_port), port);
+        self.orphans.note(port, Some(guest_port));
+        (port, self.sockets.add(guest))
+    }
+
+    fn join(&mut self, host: HostSocket, port: u16, handle: SocketHandle) -> io::Result<()> {
         self.poll.registry().register(
             &mut SourceFd(&host.as_raw_fd()),
             Token(port.into()),
             Interest::READABLE | Interest::WRITABLE,
         )?;
-        let mut guest = connection::new_socket();
-        guest
-            .connect(self.interface.context(), (GUEST_ADDRESS, guest_port), port)
-            .map_err(io::Error::other)?;
-        self.orphans.note(port, Some(guest_port));
-        self.connections.insert(port, Connection::new(host, self.sockets.add(guest)));
+        self.connections.insert(port, Connection::new(host, handle));
         Ok(())
     }
 
@@ -268,6 +321,7 @@ impl Gateway {
             let is_closing = self.closing.iter().any(|&(port, _)| port == self.last_port);
             if !is_closing
                 && !self.connections.contains_key(&self.last_port)
+                && self.lines.iter().all(|line| line.port != self.last_port)
                 && !self.orphans.holds(self.last_port)
             {
                 return self.last_port;
@@ -276,7 +330,10 @@ impl Gateway {
     }
 
     fn count_owed(&self) -> usize {
-        self.connections.values().map(|connection| connection.owed(self.sockets.get(connection.handle))).sum()
+        let owed =
+            self.connections.values().map(|connection| connection.owed(self.sockets.get(connection.handle)));
+        let calling = self.lines.iter().filter(|line| line.is_calling());
+        owed.chain(calling.map(|line| self.sockets.get::<Socket>(line.handle).recv_queue())).sum()
     }
 
     /// Asks for the guest if TCP is waiting on a stopped clock, and says how long to sleep.
@@ -289,6 +346,7 @@ impl Gateway {
             let has_work = self.stopping_since.is_some()
                 || self.ports.iter().any(|port| port.may_accept)
                 || !self.taken.is_empty()
+                || self.lacks_lines()
                 || !self.orphans.is_empty()
                 || self.count_owed() > 0;
             return has_work.then_some(RETRY).or((!self.connections.is_empty()).then_some(SIGN_OF_LIFE));
@@ -318,8 +376,8 @@ mod tests {
 
     #[test]
     fn port_is_not_reused_while_its_last_connection_is_closing() {
-        let (poll, frames) = (Poll::new().unwrap(), backlog::new().1);
-        let mut gateway = Gateway::new(Station::GATEWAY, poll, Vec::new(), frames, Box::new(|_| ())).unwrap();
+        let mut gateway =
+            Gateway::new(Station::GATEWAY, Vec::new(), backlog::new().1, Box::new(|_| ())).unwrap();
         let port = gateway.next_free_port();
         gateway.closing.push((port, gateway.sockets.add(connection::new_socket())));
         assert!(GATEWAY_PORTS.into_iter().all(|_| gateway.next_free_port() != port));

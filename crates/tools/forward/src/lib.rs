@@ -6,7 +6,8 @@
 //!
 //! A *visitor*, such as `spanvm exec`, is one more station with a single connection, to the guest's runner.
 //!
-//! The guest cannot open a connection to the host, or to anywhere else.
+//! The guest cannot open a connection to the host, or to anywhere else. It can only have the gateway call a server that the
+//! user has named: see [`Reach`].
 
 mod backlog;
 mod callers;
@@ -15,6 +16,7 @@ mod connection;
 mod fin;
 mod gateway;
 mod orphans;
+mod reach;
 mod recovery;
 mod station;
 mod wire;
@@ -29,13 +31,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread::{self, JoinHandle};
 
+use mio::Waker;
 use mio::net::TcpListener;
-use mio::{Poll, Waker};
 use serde::{Deserialize, Serialize};
 
 use crate::callers::Callers;
 use crate::gateway::{Gateway, Port};
 use crate::orphans::Orphans;
+pub use crate::reach::{Reach, Servers};
 pub use crate::station::Station;
 use crate::wire::ToGuest;
 
@@ -64,6 +67,18 @@ pub enum ForwardError {
     /// The host's port is taken, or needs privileges.
     #[error("cannot listen on 127.0.0.1:{0}; give --forward another host port")]
     Listen(u16, #[source] io::Error),
+    /// The text is not a server.
+    #[error("write a server as HOST:PORT, with a name or an IPv4 address, such as licence.example:27000")]
+    NoServer,
+    /// The guest could not tell the server from its own network.
+    #[error("the guest has that address itself: give the server's name, or 127.0.0.1 for this machine")]
+    GuestsAddress,
+    /// The name cannot be looked up.
+    #[error("cannot find the server of --reach {0}")]
+    Unknown(Reach, #[source] io::Error),
+    /// There are more than so many.
+    #[error("give --reach {0} times at most")]
+    TooManyServers(usize),
     /// The host is out of threads or files.
     #[error("cannot start forwarding")]
     Start(#[from] io::Error),
@@ -88,7 +103,7 @@ pub struct Forwarder {
     forwards: Vec<Forward>,
     /// Closing this stops the thread.
     from_guest: Option<backlog::Sender>,
-    waker: Waker,
+    waker: Arc<Waker>,
     owed: Arc<AtomicUsize>,
     has_new_session: Arc<AtomicBool>,
     thread: Option<JoinHandle<()>>,
@@ -111,6 +126,7 @@ impl Forwarder {
     /// A port that cannot be had is opened once it can, unless `on_taken` fails.
     pub fn attend(
         forwards: &[Forward],
+        servers: Servers,
         record: &Path,
         on_taken: impl Fn(u16, io::Error) -> Result<(), ForwardError>,
         to_guest: impl FnMut(&[u8]) + Send + 'static,
@@ -124,9 +140,11 @@ impl Forwarder {
                 port => ports.push(port?),
             }
         }
-        let orphans = if forwards.is_empty() { Orphans::default() } else { Orphans::load(record)? };
+        let has_none = forwards.is_empty() && servers.is_empty();
+        let orphans = if has_none { Orphans::default() } else { Orphans::load(record)? };
         Ok(Self::launch(Station::GATEWAY, ports, Box::new(to_guest), |gateway| {
             (gateway.taken, gateway.orphans) = (taken, orphans);
+            gateway.servers = (!servers.is_empty()).then(|| servers.into());
             Ok(())
         })?)
     }
@@ -149,12 +167,11 @@ impl Forwarder {
         prepare: impl FnOnce(&mut Gateway) -> io::Result<()>,
     ) -> io::Result<Self> {
         let forwards = ports.iter().map(|port| port.forward).collect();
-        let poll = Poll::new()?;
-        let waker = Waker::new(poll.registry(), gateway::WAKER)?;
         let (from_guest, frames) = backlog::new();
-        let mut gateway = Gateway::new(station, poll, ports, frames, to_guest)?;
+        let mut gateway = Gateway::new(station, ports, frames, to_guest)?;
         prepare(&mut gateway)?;
         let (owed, has_new_session) = (gateway.owed.clone(), gateway.has_new_session.clone());
+        let waker = gateway.waker.clone();
         let thread = thread::Builder::new().name("forward".into()).spawn(|| gateway.run())?;
         Ok(Self {
             forwards,

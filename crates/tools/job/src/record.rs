@@ -100,6 +100,8 @@ pub enum Kind {
     Remove,
     /// In: mount the data disk at `name`.
     MountDisk,
+    /// In: take calls for the next server of `--reach` at the IPv4 address `number` and the port `mode`. Any `name` is for that address.
+    Reach,
 }
 
 /// A hash of a file that is cheap for the guest. It finds accidents, and is never zero, which stands for none.
@@ -140,7 +142,7 @@ impl JobStage {
 
 impl Kind {
     /// Every kind.
-    pub const ALL: [Self; 26] = [
+    pub const ALL: [Self; 27] = [
         Self::Ready,
         Self::Argument,
         Self::Folder,
@@ -167,6 +169,7 @@ impl Kind {
         Self::Workdir,
         Self::Remove,
         Self::MountDisk,
+        Self::Reach,
     ];
 }
 

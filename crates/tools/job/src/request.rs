@@ -5,6 +5,7 @@
 
 use std::ffi::OsString;
 use std::iter::repeat;
+use std::net::SocketAddrV4;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -50,6 +51,8 @@ pub struct Request {
     pub workdir: Option<Arc<Workdir>>,
     /// Where the guest mounts its data disk, if it does.
     pub disk_path: Option<PathBuf>,
+    /// For each server that the guest may call, any name that it has there, and its address there.
+    pub servers: Vec<(String, SocketAddrV4)>,
     /// The size of the root disk, if that is more than the image's file system has.
     pub root_disk_bytes: Option<u64>,
     /// The folder that takes what is left in `/job/out`.
@@ -175,6 +178,10 @@ impl Script {
         });
         if let Some(number) = request.root_disk_bytes {
             script.add_record(Record { number, ..Record::new(Kind::Grow) });
+        }
+        for (name, address) in &request.servers {
+            let (mode, number) = (address.port().into(), address.ip().to_bits().into());
+            script.add_record(Record { mode, number, name: name.as_bytes(), ..Record::new(Kind::Reach) });
         }
         let (inputs, shares) = (request.list_inputs()?, request.share_places()?);
         inputs.entries.iter().try_for_each(|entry| script.add_entry(entry))?;

@@ -15,7 +15,7 @@ use crate::{Error, StateFolder};
 /// Runs a guest to its end, and returns the exit status.
 pub fn run(options: &RunOptions) -> Result<u8, Error> {
     allow_many_files();
-    let options = &options.with_workdir_surveyed()?;
+    let options = &options.surveyed()?;
     // Even the checks make files, which must not be left behind.
     let signals = heed_signals()?;
     let machine = Machine::check(&options.machine, &options.request)?;

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use spanvm_board::Halt;
 use spanvm_control::{GuestState, SHUTDOWN_SKEW};
-use spanvm_forward::{ForwardError, Forwarder};
+use spanvm_forward::{ForwardError, Forwarder, Servers};
 use spanvm_job::{Job, Outlets};
 
 use super::launch::{Launch, Loaded};
@@ -110,7 +110,11 @@ impl Attendance {
         let (forwards, to_guest) =
             (if other_stdin.is_some() { &run.forwards[..] } else { &[] }, outbound.clone());
         let send = move |frame: &[u8]| to_guest.send_frame(frame.to_vec());
-        let forwarder = Forwarder::attend(forwards, &state.streams().join("forwarded"), on_taken, send)?;
+        let servers = Servers::new(&run.reaches, |server, error| {
+            say(format_args!("the guest cannot reach {server}: {error}"))
+        });
+        let forwarder =
+            Forwarder::attend(forwards, servers, &state.streams().join("forwarded"), on_taken, send)?;
         let ports = Ports::new(Some(forwarder).into());
         let tenure = Arc::new(if is_new { Tenure::first() } else { Tenure::later() });
         let follower =
@@ -337,7 +341,7 @@ impl Attendance {
                 (least, deadline) = (owed, Instant::now() + CALLERS_PATIENCE);
             }
             if self.is_signalled() || Instant::now() > deadline {
-                say("a caller of a forwarded port has not taken the end of what it was sent");
+                say("a caller of a forwarded port, or a server, has not taken the end of what it was sent");
                 return false;
             }
         }

@@ -1,5 +1,6 @@
 //! What a new run is given, and its first record and files.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
@@ -11,7 +12,7 @@ use std::time::{Duration, SystemTime};
 use spanvm_capacity::{Limits, Needs};
 use spanvm_control::folder;
 use spanvm_disk::{Export, RunId};
-use spanvm_forward::Forward;
+use spanvm_forward::{Forward, Reach};
 use spanvm_job::{Job, Request, Setup, Unreadable, Workdir, printable, resolve};
 use spanvm_membership::Shape;
 use spanvm_units::MIN_COPIES;
@@ -55,6 +56,8 @@ pub struct RunOptions {
     pub grace_s: u32,
     /// Ports of this machine that lead into it.
     pub forwards: Vec<Forward>,
+    /// The servers that it may call.
+    pub reaches: Vec<Reach>,
     /// The state folder.
     pub state: Option<PathBuf>,
     /// The file that takes the run's figures.
@@ -141,8 +144,15 @@ fn create_job(state: &StateFolder, request: &Request) -> Result<Job, Error> {
 }
 
 impl RunOptions {
-    pub(crate) fn with_workdir_surveyed(&self) -> Result<Self, Error> {
+    /// The same options, with the `--workdir` and the servers in their request.
+    pub(crate) fn surveyed(&self) -> Result<Self, Error> {
         let mut options = self.clone();
+        // `localhost` and 127.0.0.1 have one place.
+        let mut places = BTreeSet::new();
+        (options.reaches, options.request.servers) = (self.reaches.iter().cloned())
+            .zip(Reach::places(&self.reaches)?)
+            .filter(|(_, (_, address))| places.insert(*address))
+            .unzip();
         if let Some(folder) = &self.workdir {
             let places = [self.request.input_places()?, self.request.share_places()?].concat();
             let secrets = [Protected::new(&[]).secrets, Vec::from_iter(self.state.clone())].concat();
@@ -225,6 +235,7 @@ impl RunOptions {
             disk_digest: self.machine.disk.as_deref().map(Digest::of).transpose()?,
             disk_has_changed: false,
             forwards: self.forwards.clone(),
+            reaches: self.reaches.clone(),
             summary: self.summary.as_deref().map(resolved).transpose()?,
             given,
             sources,

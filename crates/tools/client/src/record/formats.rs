@@ -5,8 +5,13 @@ use serde_json::{Map, Value, json};
 use super::run::Run;
 
 /// The fields that came after format version 1, each with what its absence means. One that may be `null` needs no entry.
-fn later_fields() -> [(&'static str, Value); 3] {
-    [("is_witnessed", json!(false)), ("inputs", json!([])), ("is_proven_over", json!(false))]
+fn later_fields() -> [(&'static str, Value); 4] {
+    [
+        ("is_witnessed", json!(false)),
+        ("inputs", json!([])),
+        ("is_proven_over", json!(false)),
+        ("reaches", json!([])),
+    ]
 }
 
 pub(crate) fn decode(bytes: &[u8]) -> serde_json::Result<Run> {

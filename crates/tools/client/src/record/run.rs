@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 use spanvm_disk::RunId;
-use spanvm_forward::Forward;
+use spanvm_forward::{Forward, Reach};
 use spanvm_job::Place;
 use spanvm_symbols::Sources;
 use spanvm_units::ViewId;
@@ -40,6 +40,7 @@ pub(crate) struct Run {
     /// user has discarded the disk.
     pub disk_has_changed: bool,
     pub forwards: Vec<Forward>,
+    pub reaches: Vec<Reach>,
     pub shares: Vec<Place>,
     pub inputs: Vec<Place>,
     /// It is resolved, as `disk` is.

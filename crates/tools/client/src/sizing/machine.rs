@@ -89,8 +89,11 @@ pub(crate) fn measure_image(image: Option<&Path>) -> Result<Option<RootDisk>, Er
 impl Machine {
     pub fn check(options: &MachineOptions, request: &Request) -> Result<Self, Error> {
         let has_job = !request.command.is_empty();
-        let needs_image =
-            has_job || !request.inputs.is_empty() || options.scratch.is_some() || request.disk_path.is_some();
+        let needs_image = has_job
+            || !request.inputs.is_empty()
+            || !request.servers.is_empty()
+            || options.scratch.is_some()
+            || request.disk_path.is_some();
         let image = options.image.clone().or_else(|| options.kernel.is_none().then(default_image));
         let (kernel_path, advice) = match (&options.kernel, &image) {
             (None, Some(image)) => (image.join("Image"), IMAGE_ADVICE),

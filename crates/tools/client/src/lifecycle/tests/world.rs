@@ -131,6 +131,7 @@ impl World {
             disk_digest: None,
             disk_has_changed: false,
             forwards: Vec::new(),
+            reaches: Vec::new(),
             shares: Vec::new(),
             inputs: Vec::new(),
             summary: None,
