@@ -12,7 +12,7 @@ mod status;
 pub mod wire;
 
 pub use connection::{CallError, Connection, key_file, receive_reply};
-pub use request::{LEASE, LONGEST_PROFILE, Plan, Replay, Reply, Request};
+pub use request::{BUSY, LEASE, LONGEST_PROFILE, Plan, Replay, Reply, Request};
 pub use session::{Downstream, HEARTBEAT, INPUT_WINDOW_BYTES, InputProgress, Offsets, Upstream};
 pub use settings::GuestSettings;
 pub use status::{

@@ -22,6 +22,9 @@ pub const LONGEST_PROFILE: Duration = Duration::from_secs(5);
 /// A node that is reserved is idle again when its client has said nothing for so long.
 pub const LEASE: Duration = Duration::from_secs(30);
 
+/// How a node refuses a guest while it has another.
+pub const BUSY: &str = "it is busy with another guest";
+
 /// What a client asks of a node. Unless it says otherwise, the reply is [`Reply::Done`] or [`Reply::Refused`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant explains its fields")]

@@ -49,7 +49,7 @@ struct Cargo<'a> {
 pub(crate) fn serve(node: &Node, client: &mut ClientStream, plan: Plan) -> Result<(), WireError> {
     let run = plan.run;
     if !node.reserve(run) {
-        return wire::send(client, &refusal("it is busy with another guest"));
+        return wire::send(client, &refusal(spanvm_control::BUSY));
     }
     node.past.handle_loading(run);
     let outcome = receive(node, client, &plan);

@@ -464,6 +464,12 @@ pub struct Run {
     /// Return once COMMAND has started, and keep its output for `spanvm logs`
     #[arg(short, long, requires = "command")]
     detach: bool,
+    /// If the cluster is busy with another guest, wait until it is free
+    #[arg(long)]
+    wait: bool,
+    /// If --state has this job, suspended or running, go on with that instead
+    #[arg(long, requires = "state")]
+    or_resume: bool,
     /// How long to wait before killing: for COMMAND after Ctrl-C or SIGTERM, and for the processes that it leaves at work
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     grace: u32,
@@ -566,6 +572,8 @@ impl From<Run> for RunOptions {
             grace_s: run.grace,
             workdir: run.workdir,
             detach: run.detach,
+            waits: run.wait,
+            or_resume: run.or_resume,
             forwards: run.forward,
             reaches: run.reach,
             state: run.state.state,

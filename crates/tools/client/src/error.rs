@@ -141,8 +141,12 @@ pub enum Error {
         "cannot reach a node at {address}: {reason}; check that `spanvm node` runs there, with the same --keys"
     )]
     Unreachable { address: SocketAddr, reason: CallError },
-    #[error("the node at {0} is busy with another guest: stop that one, or leave the node out")]
+    #[error(
+        "the node at {0} is busy with another guest: stop that one, leave the node out, or give `spanvm run` --wait"
+    )]
     Busy(SocketAddr),
+    #[error("the guest in {0} was run with another COMMAND or other files, so --or-resume does not go on with it: use `spanvm resume --state {0}`, or another folder", .folder.display())]
+    AnotherJob { folder: PathBuf },
     #[error("--cluster names the node at {0} twice: name each node once")]
     NamedTwice(SocketAddr),
     #[error("the new node stopped: see {}", .0.display())]

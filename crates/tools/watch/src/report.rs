@@ -18,6 +18,8 @@ use crate::words::{bytes, duration, plural};
 pub struct Report {
     /// What it is doing.
     pub state: GuestState,
+    /// Its run's id, if a member has answered.
+    pub run: Option<String>,
     /// Whether it would survive the loss of any one node.
     pub protected: bool,
     /// How many nodes it could lose together now.
@@ -150,6 +152,7 @@ impl Report {
             survives: 0,
             durable: false,
             redo_log_bytes: None,
+            run: None,
             repair: None,
             lost: false,
             suspended: false,

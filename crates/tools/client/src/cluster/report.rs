@@ -413,6 +413,7 @@ impl Survey {
         let stall = status.roster.replicas.iter().find_map(|replica| self.stalls.get(&replica.node));
         let state = if status.awaits_a_node() { GuestState::Frozen } else { status.state };
         let mut report = Report {
+            run: Some(status.run.to_string()),
             protected: status.protected && stall.is_none(),
             survives: if stall.is_none() { status.survives } else { status.survives.min(1) },
             durable: status.durability.as_ref().is_some_and(|logs| !logs.has_lapsed),

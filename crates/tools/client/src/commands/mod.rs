@@ -11,5 +11,4 @@ pub(crate) mod resize;
 pub(crate) mod resume;
 pub(crate) mod run;
 pub(crate) mod stop;
-pub(crate) mod stored;
 pub(crate) mod suspend;

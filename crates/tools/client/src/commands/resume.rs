@@ -23,6 +23,15 @@ pub fn resume(
     other_stdin: OtherStdin,
     was_moved: bool,
 ) -> Result<u8, Error> {
+    go_on(state, cluster, other_stdin, was_moved).and_then(|()| attach(state, other_stdin))
+}
+
+pub(super) fn go_on(
+    state: &StateFolder,
+    cluster: Option<(Vec<SocketAddr>, PathBuf)>,
+    other_stdin: OtherStdin,
+    was_moved: bool,
+) -> Result<(), Error> {
     allow_many_files();
     let run = state.run()?;
     if !RESUMABLE_VERSIONS.contains(&run.version) {
@@ -33,5 +42,5 @@ pub fn resume(
             cluster.map(|(addresses, keys)| absolute(&keys).map(|keys| (addresses, keys))).transpose()?;
         Driver::new(state, other_stdin).carry_out(Command::Resume { cluster, was_moved }, run)?;
     }
-    attach(state, other_stdin)
+    Ok(())
 }

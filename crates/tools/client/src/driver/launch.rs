@@ -7,14 +7,17 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::SystemTime;
 
+use spanvm_board::Config;
 use spanvm_board::boot::Boot;
 use spanvm_capacity::{Bytes, FolderNeeds};
-use spanvm_control::{Plan, Request, Roster};
+use spanvm_control::{BUSY, CallError, Plan, Request, Roster};
 use spanvm_disk::{Extents, RunId};
 use spanvm_membership::{Member, Shape, View, awaited_repair_pages, layout_of, place_replicas};
 use spanvm_units::{NodeId, PAGE_BYTES, PageNumber, REPLICAS};
 
+use super::turn;
 use crate::cluster::recruit::Recruit;
 use crate::cluster::redo;
 use crate::host::fanout::try_fan_out;
@@ -39,6 +42,7 @@ pub(crate) struct Launch {
     pub protection: Protection,
     pub interpret: bool,
     pub node_disk: Option<Size>,
+    pub waits: bool,
 }
 
 /// A guest that every node is ready to start.
@@ -46,6 +50,29 @@ pub(crate) struct Loaded(Vec<Recruit>);
 
 impl Launch {
     pub fn load(self, state: &StateFolder, run: &Run) -> Result<Loaded, Error> {
+        let (mut recruits, plan, boot) =
+            turn::take(state, &self.addresses, &run.keys, self.waits, || self.reserve(state, run))?;
+        progress::begin(Step::Loading, self.machine.stored_disk_bytes() * plan.view.replicas.len() as u64);
+        progress::end(Step::Meeting);
+        try_fan_out(&mut recruits, |recruit| recruit.load(&plan, &self.machine, &boot))?;
+        progress::end(Step::Loading);
+        if let pages @ 1.. = layout_of(&plan.view).room.file_pages {
+            let most = Bytes(pages * PAGE_BYTES as u64);
+            say(format_args!(
+                "the guest does not fit in RAM, so a node keeps up to {most} of it on disk; see `spanvm plan`"
+            ));
+        }
+        if let Some(bytes) = awaited_repair_pages(&plan.view).map(|pages| pages * PAGE_BYTES as u64) {
+            let (most, seconds) = (Bytes(bytes), (bytes * 8).div_ceil(LINK_GBIT_S * 1_000_000_000));
+            say(format_args!(
+                "with one parity, a node's death holds output back while a link carries up to {most}: {seconds} s or more at {LINK_GBIT_S} Gbit/s"
+            ));
+        }
+        Ok(Loaded(recruits))
+    }
+
+    /// Has the nodes to itself, or none of them.
+    fn reserve(&self, state: &StateFolder, run: &Run) -> Result<(Vec<Recruit>, Plan, Boot), Error> {
         let keys = load_keys(&run.keys)?;
         progress::begin(Step::Meeting, self.addresses.len() as u64);
         let mut recruits = try_fan_out(&self.addresses, |&address| {
@@ -66,24 +93,14 @@ impl Launch {
         )?;
         let boot = self.machine.boot(&view)?;
         state.save_roster(&Roster::from(&view))?;
-        progress::begin(Step::Loading, self.machine.stored_disk_bytes() * view.replicas.len() as u64);
-        progress::end(Step::Meeting);
         let plan = self.plan(run.id, Origin::note(state, run), view, &boot);
-        try_fan_out(&mut recruits, |recruit| recruit.load(&plan, &self.machine, &boot))?;
-        progress::end(Step::Loading);
-        if let pages @ 1.. = layout_of(&plan.view).room.file_pages {
-            let most = Bytes(pages * PAGE_BYTES as u64);
-            say(format_args!(
-                "the guest does not fit in RAM, so a node keeps up to {most} of it on disk; see `spanvm plan`"
-            ));
+        let mut in_order = Vec::from_iter(&mut recruits);
+        in_order.sort_by_key(|recruit| recruit.member.address);
+        let (first, rest) = in_order.split_at_mut(1);
+        for recruits in [first, rest] {
+            try_fan_out(recruits, |recruit| recruit.reserve(&plan))?;
         }
-        if let Some(bytes) = awaited_repair_pages(&plan.view).map(|pages| pages * PAGE_BYTES as u64) {
-            let (most, seconds) = (Bytes(bytes), (bytes * 8).div_ceil(LINK_GBIT_S * 1_000_000_000));
-            say(format_args!(
-                "with one parity, a node's death holds output back while a link carries up to {most}: {seconds} s or more at {LINK_GBIT_S} Gbit/s"
-            ));
-        }
-        Ok(Loaded(recruits))
+        Ok((recruits, plan, boot))
     }
 
     /// `folders` has each member with the bytes that are free in its folder.
@@ -148,7 +165,8 @@ impl Launch {
     }
 
     fn plan(&self, run: RunId, origin: String, view: View, boot: &Boot) -> Plan {
-        let board = self.machine.board.clone();
+        let wall_clock_at_boot_ns = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
+        let board = Config { wall_clock_at_boot_ns, ..self.machine.board.clone() };
         let (replica_bytes, &Boot { entry, device_tree, .. }) = (self.machine.replica_bytes, boot);
         Plan { run, origin, view: Arc::new(view), board, replica_bytes, entry, device_tree }
     }
@@ -163,9 +181,17 @@ impl Loaded {
 }
 
 impl Recruit {
+    fn reserve(&mut self, plan: &Plan) -> Result<(), Error> {
+        self.order(&Request::Load(Box::new(plan.clone()))).map_err(|error| match error {
+            Error::Node { address, reason: CallError::Refused(reason) } if reason == BUSY => {
+                Error::Busy(address)
+            }
+            error => error,
+        })
+    }
+
     fn load(&mut self, plan: &Plan, machine: &Machine, boot: &Boot) -> Result<(), Error> {
         let member = self.member;
-        self.order(&Request::Load(Box::new(plan.clone())))?;
         for segment in pages_at_home(boot, &plan.view, member.id) {
             self.send(&segment)?;
         }

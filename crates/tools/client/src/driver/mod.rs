@@ -4,6 +4,7 @@ mod attendance;
 mod launch;
 mod new_run;
 mod restore;
+pub(crate) mod turn;
 
 use std::collections::BTreeSet;
 use std::fs::File;

@@ -52,6 +52,10 @@ pub struct RunOptions {
     pub workdir: Option<PathBuf>,
     /// Whether to leave the job to a client in the background, once it has started.
     pub detach: bool,
+    /// Whether to wait for nodes that are busy with another guest.
+    pub waits: bool,
+    /// Whether to go on with the state folder's guest instead, if it has one.
+    pub or_resume: bool,
     /// How long the guest has to heed a signal.
     pub grace_s: u32,
     /// Ports of this machine that lead into it.
@@ -132,8 +136,8 @@ impl NewRun<'_> {
             Nodes::Local(settings) => nodes.start(self.options.nodes.count(), *settings)?,
             Nodes::Cluster(addresses) => addresses.clone(),
         };
-        let &RunOptions { protect, protection, interpret, node_disk, .. } = self.options;
-        Ok(Launch { machine: self.machine, addresses, protect, protection, interpret, node_disk })
+        let &RunOptions { protect, protection, interpret, node_disk, waits, .. } = self.options;
+        Ok(Launch { machine: self.machine, addresses, protect, protection, interpret, node_disk, waits })
     }
 }
 
@@ -159,6 +163,23 @@ impl RunOptions {
             options.request.workdir = Some(Workdir::survey(folder, &places, &secrets)?.into());
         }
         Ok(options)
+    }
+
+    fn command_for_people(&self) -> String {
+        printable(self.request.command.join(" ".as_ref()).as_bytes())
+    }
+
+    /// Whether an earlier run is of this job, so that its results are those that the user now wants.
+    pub(crate) fn is_of(&self, state: &StateFolder, run: &Run) -> Result<bool, Error> {
+        let resolved = |path: &Option<PathBuf>| path.as_deref().and_then(|it| resolve(it).ok());
+        let was_given = |path: &&Path| path::absolute(path).is_ok_and(|it| run.given.contains(&it));
+        let workdir =
+            run.shares.last().filter(|_| Job::has_workdir(&state.job())).map(|it| it.source.clone());
+        Ok(run.command == self.command_for_people()
+            && (run.detached || !self.detach)
+            && self.request.given_paths()?.iter().all(was_given)
+            && [&self.request.out, &self.machine.disk, &self.workdir].map(resolved)
+                == [&Job::out_folder(&state.job()), &run.disk, &workdir].map(resolved))
     }
 
     /// Checks that the summary can be written, and would not take the place of the disk, an input or the job's output.
@@ -228,7 +249,7 @@ impl RunOptions {
             has_job: !self.request.command.is_empty(),
             grace_s: self.grace_s,
             holds_results: false,
-            command: printable(self.request.command.join(" ".as_ref()).as_bytes()),
+            command: self.command_for_people(),
             detached: self.detach,
             exit_status: None,
             disk: self.machine.disk.as_deref().map(resolved).transpose()?,

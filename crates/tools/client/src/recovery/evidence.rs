@@ -3,8 +3,9 @@
 //! Each copy says where its run began. So whichever folders are read, the run's first state folder is heard too if it is
 //! still there, with its nodes, and so are the generations outside it.
 
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+use std::{env, fs};
 
 use serde::{Deserialize, Serialize};
 use spanvm_disk::{
@@ -18,6 +19,8 @@ use crate::host::keys::load_keys;
 use crate::lifecycle::Leniency;
 use crate::record::run::{Digest, Run};
 use crate::{Error, StateFolder};
+
+const MOST_COMMAND_CHARS: usize = 80;
 
 impl Leniency {
     /// A stale copy replaces nothing, so its `target` must be a new file, or a new or empty folder.
@@ -68,12 +71,34 @@ pub(crate) struct Origin {
     pub disk: Option<(PathBuf, Digest)>,
     #[serde(default)]
     is_witnessed: bool,
+    pub owner: Option<Owner>,
+}
+
+/// Whose run it is, for the others who have the cluster's key. It is the client's own word.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Owner {
+    pub user: String,
+    pub host: String,
+    /// The start of it.
+    pub command: String,
+    /// When the nodes took the guest, as in RFC 3339.
+    pub since: String,
 }
 
 impl Origin {
     pub fn note(state: &StateFolder, run: &Run) -> String {
         let state = state.path().to_str().map(PathBuf::from);
+        let user =
+            env::var("USER").unwrap_or_else(|_| format!("user {}", rustix::process::getuid().as_raw()));
+        let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
+        let since = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
         serde_json::to_string(&Self {
+            owner: Some(Owner {
+                user,
+                host,
+                command: run.command.chars().take(MOST_COMMAND_CHARS).collect(),
+                since,
+            }),
             state,
             disk: run.disk.clone().zip(run.disk_digest),
             is_witnessed: run.is_witnessed,

@@ -6,3 +6,4 @@ pub(crate) mod evidence;
 pub(crate) mod folders;
 pub(crate) mod remains;
 pub(crate) mod rescue;
+pub(crate) mod stored;

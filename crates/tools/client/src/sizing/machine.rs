@@ -3,7 +3,6 @@
 use std::fs::{self};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
 
 use spanvm_board::boot::{self, Boot, NumaNode};
 use spanvm_board::{Config, DiskConfig};
@@ -246,10 +245,8 @@ fn board(options: &MachineOptions) -> Result<Config, Error> {
         spare_vcpus: most_vcpus - vcpus,
         ram_bytes: memory.0,
         spare_ram_bytes: most_memory.0 - memory.0,
-        disks: Vec::new(),
-        has_host_files: false,
-        wall_clock_at_boot_ns: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64,
         rng_seed: rand::random(),
+        ..Config::default()
     })
 }
 

@@ -1,0 +1,48 @@
+//! Waiting for a cluster that is busy with somebody else's guest.
+//!
+//! There is no queue. Whoever reserves the node with the lowest address has the cluster, so two that try at once never hold a part each.
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::thread::sleep;
+use std::time::Duration;
+
+use crate::cluster::report::status;
+use crate::record::run::StopRequest;
+use crate::recovery::stored::Status;
+use crate::{Error, StateFolder, Subject, say};
+
+const INTERVAL: Duration = Duration::from_secs(1);
+
+/// Repeats an attempt for as long as it finds the nodes busy, if the user `waits`.
+pub(crate) fn take<T>(
+    state: &StateFolder,
+    addresses: &[SocketAddr],
+    keys: &Path,
+    waits: bool,
+    mut attempt: impl FnMut() -> Result<T, Error>,
+) -> Result<T, Error> {
+    let cluster = Subject::Cluster { addresses: addresses.into(), keys: keys.into() };
+    let occupant = || Status::of(&cluster, status(&cluster).ok()?).ok()?.occupant();
+    let mut has_waited = false;
+    loop {
+        match attempt() {
+            Err(error @ Error::Busy(_)) if !waits => {
+                return Err(occupant().into_iter().fold(error, Error::with_advice));
+            }
+            Err(Error::Busy(_)) if !has_waited => {
+                let whose = occupant().map(|line| format!("; {line}")).unwrap_or_default();
+                say(format_args!("waiting until every node is idle{whose}"));
+            }
+            Err(Error::Busy(_)) => {}
+            // Nodes come and go while the other guest runs.
+            Err(Error::Unreachable { .. }) if has_waited => {}
+            outcome => return outcome,
+        }
+        has_waited = true;
+        if StopRequest::pending(state).is_some() {
+            return Err(Error::StoppedElsewhere);
+        }
+        sleep(INTERVAL);
+    }
+}
