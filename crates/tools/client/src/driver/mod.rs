@@ -245,7 +245,7 @@ impl Driver<'_> {
             Question::Runs => !matches!(report()?.state, GuestState::Frozen | GuestState::Stopped),
             Question::IsSuspended => report()?.suspended,
             Question::MayHaveSnapshot => Snapshot::may_hold_guest(state, run)?,
-            Question::HasOriginal => Generation::of(state, run)?.is_original,
+            Question::HasOriginal => Generation::vouches_for(made(&mut self.snapshot).held.id, state, run)?,
             Question::IsForced => StopRequest::pending(state).is_some_and(|request| request.force),
             Question::HasUnreadLogs => background::has_unread_output(state, run)?,
             Question::HasGap => tell_of_unread(|name| state.outlet_record(name)),

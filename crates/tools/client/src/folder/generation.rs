@@ -104,6 +104,14 @@ impl Generation {
         Ok(outside(run.id, run.disk.as_deref())?.into_iter().fold(own, |all, (_, it)| all.merge(it)))
     }
 
+    /// Whether its files show that the guest has got no further than the snapshot of the view `held`.
+    ///
+    /// They do not note a guest's first output. So once a resume has begun, no witness can tell a later backup from the state folder itself.
+    pub fn vouches_for(held: ViewId, state: &StateFolder, run: &Run) -> Result<bool, Error> {
+        let all = Self::of(state, run)?;
+        Ok(if all.view > held { Self::read(&state.streams().join(NAME), run.id)? } else { all }.is_original)
+    }
+
     /// A file that is missing, or does not name the run, tells nothing.
     fn read(path: &Path, run: RunId) -> Result<Self, Error> {
         // A write that hangs has changed nothing yet.

@@ -54,6 +54,10 @@ impl Flow {
         }
         self.lock().await?;
         match self.catch_up().await {
+            // The folder may be a backup of a run that has started, whose replicas must then be kept.
+            Err(Error::InDoubt(_)) if request.force && self.run.stage == Stage::Loading => {
+                self.enter_started().await?
+            }
             Err(Error::InDoubt(_)) if request.force => {}
             caught_up => caught_up?,
         }

@@ -122,13 +122,6 @@ impl History {
             }
             _ => {}
         }
-        // With silent nodes, nothing shows that a record from before the start is a backup.
-        if matches!(command, Command::Stop(request) if request.force)
-            && world.is_cut_off
-            && run.stage == Stage::Loading
-        {
-            (world.user.gives_up_results, world.user.gives_up_disk) = (true, true);
-        }
         let gives_status =
             matches!(command, Command::Start | Command::Attach) && run.has_job && !run.detached;
         let outcome = self.drive(Lifecycle::new(command, "".into(), run, self.world.now));

@@ -165,7 +165,10 @@ impl World {
             Question::Runs => run.stage == Stage::Started && self.is_at_work() && !self.is_cut_off,
             Question::IsSuspended => self.guest == Guest::Gone && self.offers_snapshot(),
             Question::MayHaveSnapshot => self.offers_snapshot(),
-            Question::HasOriginal => !self.folder.lacks_original || self.witness.is_some(),
+            Question::HasOriginal => {
+                !self.folder.lacks_original
+                    || self.witness.is_some_and(|view| view <= self.stored.snapshot_view)
+            }
             Question::IsForced => self.user.has_forced,
             Question::HasUnreadLogs => run.detached,
             Question::HasGap => self.folder.has_gap,

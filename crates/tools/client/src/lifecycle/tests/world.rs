@@ -55,6 +55,7 @@ pub struct Stored {
     /// The moment that the replicas have.
     pub replicas: Option<u32>,
     pub snapshot: Option<u32>,
+    pub snapshot_view: u32,
     pub is_spent: bool,
     /// Whether the snapshot is what redo logs have kept of a guest that was not suspended.
     pub was_cut: bool,
@@ -240,6 +241,7 @@ impl World {
     }
 
     fn save(&mut self, was_cut: bool) {
+        self.stored.snapshot_view = self.stored.view;
         self.stored = Stored { snapshot: Some(self.moment), is_spent: false, was_cut, ..self.stored };
     }
 
@@ -265,11 +267,7 @@ impl World {
         }
     }
 
-    /// None is made between a resume and the guest's next deed. Only a new view exposes a backup of every folder.
     pub fn back_up(&mut self) {
-        if self.guest == Guest::Running && self.has_fresh_snapshot() {
-            return;
-        }
         self.backup = self.backup.take().or_else(|| Some((self.folder.clone(), self.stored)));
     }
 
