@@ -6,15 +6,19 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <fnmatch.h>
+#include <linux/magic.h>
 #include <search.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/param.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include "runner.h"
+
+#define MEMORY "/dev/shm"
 
 enum { MOST_SPOTS = 3 };
 
@@ -38,7 +42,7 @@ static struct counts counts;
 // The largest spots with work, and with scratch files, each from the largest down.
 static struct spot largest[2][MOST_SPOTS];
 static struct timespec staged_at;
-static uint64_t began_ms, disk_bytes_before;
+static uint64_t began_ms, disk_bytes_before, memory_bytes;
 static void *sent_files;
 static char *inputs;
 static size_t inputs_bytes;
@@ -106,9 +110,15 @@ static bool is_emulators(const char *path, uint64_t inode) {
 
 // Where programs put what they can do without, in the guest or in a container.
 static bool is_for_scratch(const char *path) {
-    static const char *const places[] = {"*/tmp", "*/.cache", "*/__pycache__", "*/var/cache", "*/var/log", "*/root/.*", NULL};
+    static const char *const places[] = {MEMORY, "*/tmp", "*/.cache", "*/__pycache__", "*/var/cache", "*/var/log", "*/root/.*", NULL};
     const char *chosen = getenv("TMPDIR");
     return matches(path, places, 0) || (chosen && strcmp(path, chosen) == 0 && strcmp(path, "/job") != 0);
+}
+
+// Programs make their temporary folders private. One that is open to all, straight in a common place, was named by the user.
+static bool is_users_choice(const char *parent, const struct statx *folder) {
+    static const char *const common[] = {"/tmp", "/var/tmp", MEMORY, CONTAINERS "/*/changes/var/tmp", NULL};
+    return (folder->stx_mode & S_IROTH) && matches(parent, common, FNM_PATHNAME);
 }
 
 // A project may lie below /tmp, with its results beside its inputs.
@@ -160,7 +170,8 @@ static uint64_t count_folder(const char *folder, dev_t device, bool is_part, boo
         } else if (makedev(file.stx_dev_major, file.stx_dev_minor) != device || is_not_counted(path)) {
             bytes = 0;
         } else if (S_ISDIR(file.stx_mode)) {
-            bool is_jobs = is_jobs_folder(path, &file), has_scratch = is_for_scratch(path) || (is_scratch && !holds_an_input(path));
+            bool is_jobs = is_jobs_folder(path, &file);
+            bool has_scratch = is_for_scratch(path) || (is_scratch && !holds_an_input(path) && !(is_jobs && is_users_choice(folder, &file)));
             bool joins = is_part && has_scratch == is_scratch;
             uint64_t below = count_folder(path, device, joins || is_jobs, has_scratch);
             if (joins)
@@ -182,7 +193,7 @@ static uint64_t count_folder(const char *folder, dev_t device, bool is_part, boo
     return is_part ? total : 0;
 }
 
-// Counts what the job has made or changed on the root disk, and says whether any of it stays there. Call it once the results have been sent.
+// Counts what the job has made or changed on the root disk and in memory, and says whether any of it stays there. Call it once the results have been sent.
 bool has_changed_files(void) {
     struct stat root;
     FILE *list = fopen(INPUT_LIST, "re");
@@ -196,6 +207,11 @@ bool has_changed_files(void) {
     counts.seconds = (now_ms() - began_ms) / 1000;
     counts.disk_bytes = MAX(count_data_disk_writes(), disk_bytes_before) - disk_bytes_before;
     count_folder("/", root.st_dev, false, false);
+    struct statfs system;
+    uint64_t on_disk = counts.work_bytes + counts.scratch_bytes;
+    if (statfs(MEMORY, &system) == 0 && system.f_type == TMPFS_MAGIC && stat(MEMORY, &root) == 0)
+        count_folder(MEMORY, root.st_dev, false, true);
+    memory_bytes = counts.work_bytes + counts.scratch_bytes - on_disk;
     return counts.work_bytes + counts.scratch_bytes > 0;
 }
 
@@ -208,5 +224,5 @@ void send_tally(uint64_t stdout_bytes) {
         for (struct spot *spot = largest[is_scratch]; spot < largest[is_scratch] + MOST_SPOTS && spot->path; spot++)
             if (sizeof spot->bytes + strlen(spot->path) < (size_t)(data + sizeof data - end))
                 end = stpcpy(mempcpy(end, &spot->bytes, sizeof spot->bytes), spot->path) + 1;
-    send_record((struct header){.kind = TALLY, .data_bytes = end - data}, "", data);
+    send_record((struct header){.kind = TALLY, .number = memory_bytes, .data_bytes = end - data}, "", data);
 }

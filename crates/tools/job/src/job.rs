@@ -39,6 +39,8 @@ pub(crate) const UNDELIVERED_FILE: &str = "undelivered";
 pub(crate) const TALLY_FILE: &str = "tally";
 /// The most memory that the guest has had in use, once the job has ended.
 pub(crate) const PEAK_FILE: &str = "peak";
+/// Exists if some of that is in `/dev/shm`.
+pub(crate) const MEMORY_FILE: &str = "in-memory";
 /// The [`Workdir`], if the job has one.
 pub(crate) const WORKDIR_FILE: &str = "workdir";
 /// Exists once the job's changes to that are all made and synced.
@@ -92,6 +94,8 @@ struct State {
     stdin_acknowledged: u64,
     /// How much of it the command has read, once the guest has told this client.
     stdin_read: Option<u64>,
+    /// Whether the guest must stay on once the job has ended, since the job has left files in its memory.
+    holds_power: bool,
     changes: u64,
 }
 
@@ -106,7 +110,9 @@ impl Job {
         fs::create_dir_all(folder).map_err(JobError::state(folder))?;
         let file = ProgressFile::lock(&folder.join(PROGRESS_FILE))?;
         file.save(&progress)?;
-        for name in [DELIVERED_FILE, UNDELIVERED_FILE, TALLY_FILE, PEAK_FILE, WORKDIR_FILE, MERGED_FILE] {
+        for name in
+            [DELIVERED_FILE, UNDELIVERED_FILE, TALLY_FILE, MEMORY_FILE, PEAK_FILE, WORKDIR_FILE, MERGED_FILE]
+        {
             if_present(fs::remove_file(folder.join(name))).map_err(JobError::state(folder))?;
         }
         // A spool's length says how much input there has been, so an earlier job's must go.
@@ -181,6 +187,7 @@ impl Job {
             replays_within_file: true,
             stdin_acknowledged: 0,
             stdin_read: None,
+            holds_power: Self::has_files_in_memory(folder),
             changes: 0,
         };
         Ok(Self {
@@ -224,7 +231,7 @@ impl Job {
             _ if progress.announced == Phase::Booting => Ok(0),
             Stream::Job if offset < self.script.len() => self.script.read(offset, buffer),
             Stream::Job => {
-                let epilogue = epilogue(&progress);
+                let epilogue = epilogue(&progress, self.state.lock().holds_power);
                 let mut rest = epilogue.get((offset - self.script.len()) as usize..).unwrap_or_default();
                 Ok(rest.read(buffer).expect("a slice can be read"))
             }
@@ -333,6 +340,13 @@ impl Job {
             }
         })?;
         Ok(is_first)
+    }
+
+    /// Lets a guest power off although its job has [left files in its memory](Self::has_files_in_memory).
+    pub fn release_memory(&self) {
+        let mut state = self.state.lock();
+        (state.holds_power, state.changes) = (false, state.changes + 1);
+        self.changed.notify_all();
     }
 
     /// Why the root disk may hold results that are nowhere else, if it may.
@@ -482,7 +496,13 @@ impl Job {
                 }
             }
             (Phase::Running, Kind::Unsent, _) => {}
-            (Phase::Running, Kind::Tally, _) => self.write_note(TALLY_FILE, record.data)?,
+            (Phase::Running, Kind::Tally, _) => {
+                if record.number > 0 {
+                    self.write_note(MEMORY_FILE, &[])?;
+                    self.state.lock().holds_power = true;
+                }
+                self.write_note(TALLY_FILE, record.data)?
+            }
             (Phase::Running, Kind::End, _) => {
                 let stream = u8::try_from(record.mode).ok().and_then(Stream::from_port);
                 ends[stream.ok_or(JobError::Protocol("the end of an unknown stream"))?.index()] =
@@ -584,7 +604,7 @@ impl Job {
 }
 
 /// The job stream's input after the script. Records are only ever added at its end, since the guest may have the rest.
-fn epilogue(progress: &Progress) -> Vec<u8> {
+fn epilogue(progress: &Progress, holds_power: bool) -> Vec<u8> {
     let end = progress.stdin_closed.then(|| Record {
         mode: Stream::Stdio.port().into(),
         number: progress.stdin_bytes,
@@ -595,7 +615,8 @@ fn epilogue(progress: &Progress) -> Vec<u8> {
         number: (signal >> SIGNAL_BITS).into(),
         ..Record::new(Kind::Signal)
     });
-    let exit = matches!(progress.phase(), Phase::Exited(_)).then(|| Record::new(Kind::Exit));
+    let exit =
+        (matches!(progress.phase(), Phase::Exited(_)) && !holds_power).then(|| Record::new(Kind::Exit));
     let signal_is_first = progress.stop.is_some_and(|stop| !stop.follows_stdin);
     // An old folder may not know that the guest has had the end of input. Then the guest skips one of the two signals.
     let records = if signal_is_first { [signal, signal, end, exit] } else { [end, signal, signal, exit] };

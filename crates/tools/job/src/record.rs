@@ -92,6 +92,7 @@ pub enum Kind {
     /// Out: the link `name` is not sent, since its target `data` leads to nothing that can be.
     LeftOut,
     /// Out: the command has succeeded, and some of its files stay on the root disk. `data` is a [`Tally`](crate::Tally).
+    /// `number` of its bytes are in `/dev/shm` instead.
     Tally,
     /// In: show the share `number` at `name`, and let the job write there. The command starts there, with the umask `mode`.
     /// `data` may be another path for it. Out: all changes to it have been sent, as files whose names begin with a slash.

@@ -5,7 +5,9 @@ use std::{fs, io};
 
 use serde::de::DeserializeOwned;
 
-use crate::job::{PEAK_FILE, PROGRESS_FILE, REQUEST_FILE, TALLY_FILE, UNDELIVERED_FILE, WORKDIR_FILE};
+use crate::job::{
+    MEMORY_FILE, PEAK_FILE, PROGRESS_FILE, REQUEST_FILE, TALLY_FILE, UNDELIVERED_FILE, WORKDIR_FILE,
+};
 use crate::progress::Progress;
 use crate::request::SavedRequest;
 use crate::{Job, JobError, Tally, if_present};
@@ -31,6 +33,11 @@ impl Job {
         let path = folder.join(TALLY_FILE);
         let decode = |bytes: Vec<u8>| Tally::decode(&bytes).ok_or(io::ErrorKind::InvalidData.into());
         if_present(fs::read(&path).and_then(decode)).map_err(JobError::state(&path))
+    }
+
+    /// Whether some of its [tally](Self::tally) is in `/dev/shm`, and so ends with the guest even if the root disk is kept.
+    pub fn has_files_in_memory(folder: &Path) -> bool {
+        folder.join(MEMORY_FILE).exists()
     }
 
     /// The most memory that the guest has had in use, if the job has ended and said so.

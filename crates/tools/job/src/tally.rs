@@ -15,7 +15,9 @@ const LITTLE_BYTES: u64 = 32 << 10;
 const MUCH_BYTES: u64 = 1 << 20;
 /// A job that has taken this long is too dear to repeat, so a few lines do not pass for its result.
 const LONG_JOB_SECONDS: u64 = 300;
-/// How many times its results a long job's scratch files may be.
+/// A short job with any result may leave so much in scratch files.
+const SHORT_JOBS_SCRATCH_BYTES: u64 = 8 << 20;
+/// How many times its results a job's scratch files may be.
 const SCRATCH_BYTES_PER_RESULT_BYTE: u64 = 1000;
 
 /// What a job has written, by where it has gone.
@@ -91,10 +93,10 @@ impl Tally {
         let prints_its_result = !outlets.has_out && !outlets.has_other && !is_long;
         let results = if prints_its_result { self.stdout_bytes } else { in_files };
         let much_bytes = if results == 0 { 1 } else { in_files.clamp(LITTLE_BYTES, MUCH_BYTES) };
-        let excused_scratch_bytes = match in_files {
+        let excused_scratch_bytes = match in_files.saturating_mul(SCRATCH_BYTES_PER_RESULT_BYTE) {
             0 => self.stdout_bytes,
-            _ if is_long => in_files.saturating_mul(SCRATCH_BYTES_PER_RESULT_BYTE),
-            _ => u64::MAX,
+            bytes if is_long => bytes,
+            bytes => bytes.max(SHORT_JOBS_SCRATCH_BYTES),
         };
         let scratch_is_work = self.scratch_bytes >= MUCH_BYTES.max(excused_scratch_bytes);
         let has_work = self.work_bytes >= much_bytes || scratch_is_work;
@@ -171,7 +173,7 @@ mod tests {
 
     #[test]
     fn notes_and_scratch_files_beside_a_result_are_freed() {
-        assert_eq!(Tally { result_bytes: 3, scratch_bytes: 1 << 40, ..work(4000) }.judge(OUT), Free);
+        assert_eq!(Tally { result_bytes: 3, scratch_bytes: 8_000_000, ..work(4000) }.judge(OUT), Free);
         assert_eq!(Tally { result_bytes: 1 << 20, ..work(900_000) }.judge(OUT), Free);
         assert_eq!(Tally { stdout_bytes: 3, scratch_bytes: 900_000, ..work(4000) }.judge(NONE), Free);
         assert_eq!(Tally { stdout_bytes: 2 << 30, ..scratch(1 << 30) }.judge(NONE), Free);
@@ -182,6 +184,7 @@ mod tests {
     fn scratch_files_are_work_if_the_job_has_little_else_to_show() {
         assert_eq!([NONE, OUT, DISK].map(|outlets| scratch(MUCH_BYTES).judge(outlets)), [Keep, Fail, Keep]);
         assert_eq!(Tally { sent_files: 1, log_bytes: 9, ..scratch(MUCH_BYTES) }.judge(OUT), Keep);
+        assert_eq!(Tally { result_bytes: 9, ..scratch(SHORT_JOBS_SCRATCH_BYTES) }.judge(OUT), Keep);
         assert_eq!(Tally { result_bytes: 9, seconds: 3600, ..scratch(MUCH_BYTES) }.judge(OUT), Keep);
     }
 

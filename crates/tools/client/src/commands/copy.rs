@@ -11,7 +11,7 @@ use crate::cluster::target::Target;
 use crate::cluster::visit::Visit;
 use crate::lifecycle::Leniency;
 use crate::recovery::folders::Folders;
-use crate::recovery::{evidence, remains};
+use crate::recovery::{evidence, memory_files, remains};
 use crate::sizing::machine::ROOT_SERIAL;
 use crate::streams::protected::Protected;
 use crate::{Error, StateFolder, Subject, say};
@@ -41,7 +41,9 @@ pub fn copy(
     }
     state.check_apart_from(folder)?;
     let results = open(protected.with_run(state, &run))?;
-    if has_ended {
+    if has_ended && memory_files::fetch(state, &origin, &results)? {
+        return Ok(());
+    } else if has_ended {
         return remains::fetch(&origin, &results, |disk| {
             evidence::export(state, &run, ROOT_SERIAL, disk, leniency)
         });

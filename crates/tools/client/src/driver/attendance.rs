@@ -28,7 +28,7 @@ use crate::host::terminal::{Escape, RawTerminal};
 use crate::host::waiting::Stopwatch;
 use crate::lifecycle::{Duty, Event};
 use crate::record::run::{Run, Stage, StopRequest};
-use crate::recovery::remains;
+use crate::recovery::{memory_files, remains};
 use crate::streams::carrier::Streams;
 use crate::streams::follower::{Follower, Ports};
 use crate::streams::host_files::FileServer;
@@ -207,8 +207,12 @@ impl Attendance {
                 let verdict = remains::judge(state, Outlets { has_out: streams.has_out(), has_other });
                 return Ok(Event::Results(shortfall, verdict));
             }
+            Duty::SaveMemoryFiles => self.save_memory_files(state, nodes, run)?,
             Duty::GiveSummary => summary::give(state, run, &self.samples)?,
-            Duty::AwaitPowerOff => self.await_power_off(state, nodes, run),
+            Duty::AwaitPowerOff => {
+                streams.release_memory();
+                self.wait_while(|| is_at_work(&self.following), state, nodes, run)
+            }
             Duty::HasCommand => return answer(streams.has_command()),
             Duty::HasJobStarted => return answer(streams.has_job_started()),
             Duty::IsShutdown => return answer(self.held.as_ref().is_some_and(HeldSignal::is_shutdown)),
@@ -325,8 +329,21 @@ impl Attendance {
             && Survey::of(state, run).is_ok_and(|survey| survey.is_stranded())
     }
 
-    fn await_power_off(&self, state: &StateFolder, nodes: &mut LocalNodes, run: &Run) {
-        while is_at_work(&self.following)
+    fn save_memory_files(&self, state: &StateFolder, nodes: &mut LocalNodes, run: &Run) -> Result<(), Error> {
+        if !Job::has_files_in_memory(&state.job()) {
+            return Ok(());
+        }
+        let folder = state.clone();
+        let saving = thread::spawn(move || memory_files::save(&folder));
+        self.wait_while(|| !saving.is_finished(), state, nodes, run);
+        let saved = saving.is_finished().then(|| saving.join().expect("a panic ends the process"));
+        let advice = format!("so what the command left in {} is lost", memory_files::PATH);
+        saved.unwrap_or(Err(Error::Ended)).map_err(|error| error.with_advice(advice))
+    }
+
+    /// Gives up at a signal, or when the guest is ended by force or dies.
+    fn wait_while(&self, goes_on: impl Fn() -> bool, state: &StateFolder, nodes: &mut LocalNodes, run: &Run) {
+        while goes_on()
             && !self.is_signalled()
             && !StopRequest::pending(state).is_some_and(|request| request.force)
             && self.check_local_nodes(state, nodes, run).is_ok()

@@ -37,7 +37,7 @@ use crate::folder::{background, events, links};
 use crate::lifecycle::{Command, Event, Lifecycle, Next, Question, Roll, Step};
 use crate::record::run::{Digest, Run, StopRequest};
 use crate::recovery::data_disk::{self, claim_disk};
-use crate::recovery::{backup, evidence, remains, rescue};
+use crate::recovery::{backup, evidence, memory_files, remains, rescue};
 use crate::sizing::machine::DATA_SERIAL;
 use crate::streams::carrier::{check_for_copy, tell_of_unread};
 use crate::streams::host_files::pass_read_errors;
@@ -195,7 +195,10 @@ impl Driver<'_> {
             Step::DigestDisk => return Digest::of(disk()).map(Event::Digest),
             Step::RemoveDrafts => claim_disk(disk()).map(|_claim| Export::remove_drafts(disk()))?,
             Step::FindUnreached => return Ok(Event::Unreached(replicas::out_of_reach(state, run))),
-            Step::Discard => replicas::discard(state, run),
+            Step::Discard => {
+                memory_files::discard(state);
+                replicas::discard(state, run)
+            }
             Step::DiscardLogs => replicas::discard_logs(state, run),
             Step::DiscardLocal => {
                 state.nodes().iter().try_for_each(|node| spanvm_disk::discard(&node.0, run.id))?

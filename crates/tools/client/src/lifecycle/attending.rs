@@ -185,7 +185,8 @@ impl Flow {
     /// Ends a run whose guest has done its work. The root disk is freed only if the job has succeeded and left nothing there to want.
     async fn finish(&mut self, status: u8, reported: u8) -> Result<u8, Error> {
         let Event::Results(shortfall, verdict) = self.call(Duty::Judge).await? else { out_of_turn() };
-        let summary = self.take(Duty::GiveSummary).await;
+        let saved = if verdict == Verdict::Free { Ok(()) } else { self.take(Duty::SaveMemoryFiles).await };
+        let summary = saved.and(self.take(Duty::GiveSummary).await);
         let has_gap = self.ask(Question::HasGap).await? && !planted("unheeded-gap");
         // Whoever attaches to a detached job learns only what is on record.
         let status = fail_if(summary.is_err() || has_gap || verdict == Verdict::Fail, status);

@@ -160,6 +160,8 @@ pub(crate) enum Duty {
     ClosePorts,
     /// Gives the job's [`Event::Results`], and tells the user of what has not left the guest.
     Judge,
+    /// Fetches any files that the job has left in `/dev/shm`, to be kept with its root disk.
+    SaveMemoryFiles,
     GiveSummary,
     /// A guest that takes its job for a success syncs its root disk only as it powers off.
     AwaitPowerOff,

@@ -4,6 +4,7 @@ pub(crate) mod backup;
 pub(crate) mod data_disk;
 pub(crate) mod evidence;
 pub(crate) mod folders;
+pub(crate) mod memory_files;
 pub(crate) mod remains;
 pub(crate) mod rescue;
 pub(crate) mod stored;

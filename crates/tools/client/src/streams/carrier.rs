@@ -155,6 +155,12 @@ impl Streams {
         self.job.as_ref().and_then(Job::shortfall)
     }
 
+    /// Lets the guest power off, although its job may have left files in its memory.
+    pub fn release_memory(&self) {
+        self.job.iter().for_each(Job::release_memory);
+        self.doorbell.ring();
+    }
+
     pub fn has_out(&self) -> bool {
         self.job.as_ref().is_some_and(Job::has_out)
     }

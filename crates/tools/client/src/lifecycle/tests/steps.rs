@@ -36,6 +36,7 @@ pub fn can_fail(step: &Step) -> bool {
                 | AskToEnd(_)
                 | CloseOutput(_)
                 | StopFollowing
+                | SaveMemoryFiles
                 | GiveSummary
         ),
         step => !matches!(
