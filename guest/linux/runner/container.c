@@ -75,6 +75,8 @@ _Noreturn void run_in_container(char **arguments) {
     require(start, "the current folder");
     if (access(format("%s/.", source), F_OK) != 0 || access(format("%s/oci-layout", source), F_OK) == 0)
         root = open_packed(source, &variables);
+    else if (strcmp(source, "/container") == 0)
+        variables = fopen(NOTES "/container-variables", "re");  // The client's cache has opened it.
     note_containers_folder(root);
     // The command would not see it mounted later, when the emulator is first needed.
     require(run_tool((char *[]){"/usr/lib/spanvm/describe-x86-64", NULL}, -1), "/proc/cpuinfo");

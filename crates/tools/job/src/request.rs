@@ -45,6 +45,8 @@ pub struct Request {
     pub inputs: Vec<PathBuf>,
     /// The file or tree that the command runs in. It is copied too.
     pub container: Option<PathBuf>,
+    /// Whether the root disk has that already, so that it is not.
+    pub is_container_opened: bool,
     /// Files and trees to mount there, written in the same way.
     pub shares: Vec<PathBuf>,
     /// The folder that the command starts in, and whose changes come back.
@@ -66,7 +68,8 @@ pub struct Request {
 impl Request {
     /// What is copied, and where to.
     pub fn input_places(&self) -> Result<Vec<Place>, JobError> {
-        Ok(Place::parse_all("--in", &self.inputs)?.into_iter().chain(self.container_place()?).collect())
+        let container = self.container_place()?.filter(|_| !self.is_container_opened);
+        Ok(Place::parse_all("--in", &self.inputs)?.into_iter().chain(container).collect())
     }
 
     fn container_place(&self) -> Result<Option<Place>, JobError> {

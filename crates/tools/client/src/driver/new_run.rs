@@ -24,7 +24,8 @@ use crate::folder::generation::{self, Generation};
 use crate::host::keys::{keygen, load_keys};
 use crate::record::entry::Entry;
 use crate::record::run::{Digest, LocalSettings, Nodes, Run, Stage};
-use crate::sizing::machine::{Machine, MachineOptions};
+use crate::sizing::containers;
+use crate::sizing::machine::{Machine, MachineOptions, default_image};
 use crate::sizing::plan::PlanOptions;
 use crate::sizing::protection::{Headroom, Protection};
 use crate::streams::carrier::check_for_copy;
@@ -148,9 +149,15 @@ fn create_job(state: &StateFolder, request: &Request) -> Result<Job, Error> {
 }
 
 impl RunOptions {
-    /// The same options, with the `--workdir` and the servers in their request.
+    /// The same options, with the `--workdir` and the servers in their request, and any image that has the container.
     pub(crate) fn surveyed(&self) -> Result<Self, Error> {
         let mut options = self.clone();
+        let image = self.machine.image.clone().or_else(|| self.machine.kernel.is_none().then(default_image));
+        if let Some(opened) =
+            self.request.container.as_ref().zip(image).and_then(|(it, image)| containers::opened(it, &image))
+        {
+            (options.machine.image, options.request.is_container_opened) = (Some(opened), true);
+        }
         // `localhost` and 127.0.0.1 have one place.
         let mut places = BTreeSet::new();
         (options.reaches, options.request.servers) = (self.reaches.iter().cloned())

@@ -250,7 +250,7 @@ fn board(options: &MachineOptions) -> Result<Config, Error> {
     })
 }
 
-fn root_disk_of(image: &Path) -> PathBuf {
+pub(super) fn root_disk_of(image: &Path) -> PathBuf {
     image.join("rootfs.ext4")
 }
 

@@ -1,6 +1,7 @@
 //! What a guest needs, and whether it fits.
 
 mod cache;
+pub(crate) mod containers;
 pub(crate) mod growth;
 pub(crate) mod machine;
 pub(crate) mod plan;
