@@ -60,17 +60,16 @@ impl Ledger {
     pub fn new(first: &View, segments: &[Segment]) -> Self {
         let pages = (0..first.shape.ram_pages).map(PageNumber).map(|page| {
             let loaded = segments.iter().find(|segment| segment.address == page.address());
-            let mut bytes = loaded.map_or(Vec::new(), |segment| segment.bytes.clone());
-            bytes.resize(PAGE_BYTES, 0);
-            let (latest, (holdings, changes)) = (bytes.as_chunks().0.into(), Default::default());
-            (page, Page { holdings, latest, changes, written_in: vec![Epoch(0); PAGE_WORDS] })
+            (page, Page::starting_with(loaded.map_or(Vec::new(), |segment| segment.bytes.clone())))
         });
         Self { views: [(first.id, pages.collect())].into() }
     }
 
     /// The first node enters a view.
-    pub fn enter(&mut self, view: ViewId, commit: Epoch) {
+    pub fn enter(&mut self, view: ViewId, ram_pages: u32, commit: Epoch) {
         let mut pages = self.views.last_key_value().expect("there is a first view").1.clone();
+        let added = pages.len() as u32..ram_pages;
+        pages.extend(added.map(|page| (PageNumber(page), Page::starting_with(Vec::new()))));
         pages.values_mut().for_each(|page| page.roll_back(commit));
         self.views.insert(view, pages);
     }
@@ -187,6 +186,12 @@ impl Ledger {
 }
 
 impl Page {
+    fn starting_with(mut bytes: Vec<u8>) -> Self {
+        bytes.resize(PAGE_BYTES, 0);
+        let (latest, (holdings, changes)) = (bytes.as_chunks().0.into(), Default::default());
+        Self { holdings, latest, changes, written_in: vec![Epoch(0); PAGE_WORDS] }
+    }
+
     fn roll_back(&mut self, commit: Epoch) {
         self.holdings.clear();
         for &(_, position, before) in self.changes.iter().rev().filter(|&&(epoch, ..)| epoch > commit) {

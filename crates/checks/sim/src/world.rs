@@ -368,7 +368,7 @@ impl World {
         self.coverage.growths += u64::from(view.shape.ram_pages > self.view.shape.ram_pages);
         let members: Vec<u32> = view.members.iter().map(|member| member.id.0).collect();
         self.note(format!("view {} of {members:?} starts from epoch {commit}", view.id));
-        self.ledger.enter(view.id, commit);
+        self.ledger.enter(view.id, view.shape.ram_pages, commit);
         if self.view.members.len() < MIN_PROTECTED_MEMBERS {
             self.last_commit_of_two = Some(commit);
         }

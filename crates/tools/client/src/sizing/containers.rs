@@ -23,7 +23,7 @@ use crate::{Error, say};
 const LEAST_BYTES: u64 = 32 << 20;
 const KEPT_ENTRIES: usize = 8;
 /// A run may wait for so long between choosing an entry and loading it.
-const IN_USE: Duration = Duration::from_secs(30 * 24 * 3600);
+const IN_USE: Duration = Duration::from_secs(7 * 24 * 3600);
 /// `guest/linux/runner/container.c` looks for the files and the variables where this leaves them.
 const OPENING: &str = r#"cd /mnt; mkdir -p disk /run/containers; busybox mount /dev/vdb disk
 mkdir -p disk/opening disk/.spanvm; busybox mount --bind disk/opening /run/containers

@@ -158,7 +158,7 @@ impl Streams {
     /// Lets the guest power off, although its job may have left files in its memory.
     pub fn release_memory(&self) {
         self.job.iter().for_each(Job::release_memory);
-        self.doorbell.ring();
+        self.bell.ring();
     }
 
     pub fn has_out(&self) -> bool {
