@@ -96,7 +96,8 @@ static bool pump(struct half *half, struct pollfd *awaited, atomic_long *moved_b
     if (count > 0 && is_empty) {
         half->held = count, half->sent = 0;
     } else if (count > 0) {
-        half->sent += count, *moved_bytes += count;
+        half->sent += count;
+        *moved_bytes += count;
     } else if (count == 0 && !half->has_ended) {
         half->has_ended = true;
         shutdown(half->to, SHUT_WR);
@@ -127,8 +128,10 @@ static void *carry(void *argument) {
     waiting_calls--;
     while ((is_sound = pump(&call->out, &awaited[0], &sent_bytes) && pump(&call->in, &awaited[1], &received_bytes)) &&
            !(call->out.has_ended && call->in.has_ended)) {
-        if (is_sending && call->out.has_ended)
-            is_sending = false, sending_calls--;
+        if (is_sending && call->out.has_ended) {
+            is_sending = false;
+            sending_calls--;
+        }
         poll(awaited, 2, -1);
     }
     for (struct half *half = &call->out; half <= &call->in; half++) {
@@ -145,7 +148,8 @@ static void *carry(void *argument) {
 static void take_call(int server) {
     pthread_t thread;
     struct call *call = calloc(1, sizeof *call);
-    waiting_calls++, sending_calls++;
+    waiting_calls++;
+    sending_calls++;
     int caller = call ? accept4(listeners[server].fd, NULL, NULL, SOCK_CLOEXEC) : -1;
     if (caller >= 0) {
         call->server = server, call->out.from = call->in.to = caller;
@@ -154,7 +158,8 @@ static void take_call(int server) {
         reset(caller);
         close(caller);
     }
-    waiting_calls--, sending_calls--;
+    waiting_calls--;
+    sending_calls--;
     free(call);
     usleep(RETRY_US);
 }
