@@ -185,6 +185,9 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [redo-log](redo-log.md), [redo-log-on-nodes](redo-log-on-nodes.md) | Surviving a power cut of all nodes: the records, the writer, bad disks and stale logs. It is not yet offered. |
 | [one-state-machine](one-state-machine.md) | A run's life with no I/O, and its model. |
 | [work-that-stays](work-that-stays.md) | Which disks are kept when a job succeeds. |
+| [growing](growing.md) | More memory and vCPUs for a running guest. |
+| [calling-out](calling-out.md) | `--reach`: calls that leave once, and after their commit. |
+| [sharing-a-cluster](sharing-a-cluster.md) | Waiting for a busy cluster, and going on with a folder's guest. |
 | [workdir](workdir.md) | Running in the user's own folder, and bringing the changes back. |
 | [spent-snapshots](spent-snapshots.md) | Why two nodes must know that a snapshot is stale before any output leaves. |
 | [way-in](way-in.md) | `exec`, `cp`, detached jobs, and when a guest is lost for good. |

@@ -12,6 +12,18 @@
 
 The container is copied and not shared, because a job that pages its program in from a share stops whenever the client is away.
 
+## Opening a container once
+
+A tar of 300 MB took 72 s on every run: to copy it in, to check it and to unpack it, all under protection.
+
+| Option | |
+|---|---|
+| Keep it opened on the nodes | They would need a store that outlives runs, with its own room and repair. |
+| Have the guest pack a squashfs | It has no `mksquashfs`, and the result would still be copied in, which took 25 s. |
+| **A guest on the client's machine unpacks it onto a copy of the image's root disk** | Chosen. Later runs boot that as their image, and nothing else differs from an unpacked root. |
+
+An entry is named after the archive's content and the image's file. If one cannot be made, the job's own guest opens the container as before, and says what is wrong with it. A SIF is still copied in on every run.
+
 ## Where a build's time goes
 
 Single runs, on one core. An installed copy has no QEMU, so dpkg now runs on spanvm.

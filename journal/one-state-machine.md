@@ -33,11 +33,8 @@ It catches five [planted bugs](../crates/base/planted/README.md), and each of se
 | `stop` was killed between its save and its word to a cluster. The next `run` took the folder, and the guest ran on with none. | `run` refuses the folder. |
 | A client was killed with its pipe's reader after it had saved status 0. The next `attach` gave 0 without a word of the lost bytes. | It tells of them, and gives 125. |
 | A hangup during the loading was noted after the start. If that failed, a guest that ran was ended as one that never had. | It is noted before. |
-
-**What it found that stays.** The model leaves out both cases.
-
-- A backup of every folder, made between a resume and the guest's first output, is resumed again if no later view has begun. Witnesses note views, and not that a snapshot is spent.
-- A backup from before the start, silent nodes and `stop --force` together end the run as one that never started. A second `stop` then frees its replicas.
+| A backup of every folder, made between a resume and the guest's first output, was resumed again if no later view had begun. | Once a resume has begun, a folder that is a copy needs `--moved`. Noting a spent snapshot in the witnesses would miss a guest that works with no client. |
+| A backup from before the start, silent nodes and `stop --force` together ended the run as one that never started. A second `stop` then freed its replicas. | A run that may have started is ended as one that has. |
 
 **What it does not show.** A step is atomic there, and does what its description says. So the judging of snapshots and replicas, the outlets' journals and the steps' own writes still rest on their own tests and on the scripts.
 One command runs at a time. A kill between `Ended` and the freeing leaves replicas that only `rm` and `status --config` know of.
@@ -53,4 +50,3 @@ No two modules use each other now, and `tests/layers.rs` keeps it so. Most cycle
 
 - The streams' records of formats 1 and 2 are still read in place. The ledger of format 1 names writes without their bytes, so it cannot become a journal until the guest has sent them again.
 - The follower, the reader of a detached job's logs, and `stop` and `suspend` up to the moment at which they have the folder, still decide between their own calls.
-- `run --or-resume` is `Resume` where `CheckVacant` refuses, and `run --wait` a wait before `StartNodes`. A client that resumes after a power cut needs `Outcome::Suspended` to go on to `restore`, and the driver to open the streams twice.

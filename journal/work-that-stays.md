@@ -22,9 +22,21 @@ A file whose size and digest equal a result's has left. The runner reads only th
 **What it costs.** A job that copies its contigs out and leaves a megabyte of intermediate files beside them keeps its disk. Nothing tells those from results, so safety wins. A job whose `--out` is empty beside work now has status 125.
 Two acceptance tests expected 0 there, and now expect 125.
 
-**What is left.** A job of under five minutes that puts its work in `/tmp`, and something other than a log in `--out`, loses that work. Nothing tells that from a sort's leftovers. So does a job that leaves it in memory, as in `/dev/shm`.
+## `/tmp` and `/dev/shm`
 
-**Tried, and not taken:** the runner counted `/dev/shm`, and copied it to the root disk after it had reported the job's end, so that only a client which keeps the disk would wait. That saved the work.
-But nobody has set room aside for the copy: on nodes with full disks the job's end waited for ever, in `cluster/spent-shares-fill-the-disks`. The files should go to the client, which can refuse them.
+At first a short job could leave any amount in `/tmp` beside a result, and `/dev/shm` was not counted. Both lost work with status 0.
 
-**Tests.** In `tests/defects/results`: `result-beside-a-log-destroyed`, `unmounted-disk-loses-the-work`, `empty-out-exits-0`, and `work-is-told-from-scratch`, with 19 jobs.
+- A short job's scratch files now count from 8 MiB, if they are 1,000 times its results. Programs mostly remove their own when they succeed.
+- `mkstemp` and `mkdtemp` make private files, and `-o /tmp/asm` does not. So a folder that is open to all, straight in `/tmp`, is work.
+- `/dev/shm` is counted as `/tmp` is. The question was how to keep it.
+
+| Option | |
+|---|---|
+| The runner copies it to the root disk | Built first. Nobody has set room aside for the copy: on nodes with full disks the job's end waited for ever, in `cluster/spent-shares-fill-the-disks`. |
+| Fail with 125 | It is open, and the work is gone all the same. |
+| The runner always sends it | Only the client knows the verdict, and most such files are scratch. |
+| **The client holds back the order to power off, and fetches it by a visit if the disk is kept** | Chosen. A full state folder is an error, and so status 125. The runner's records are stored as they come, and `cp` replays those that it is asked for. |
+
+**What is left.** Under 8 MiB of loose files in `/tmp` or `/dev/shm` are lost beside another result, and under 1 MiB beside none. Nothing tells those from a sort's leftovers. A tmpfs that the job mounts itself is not counted.
+
+**Tests.** In `tests/defects/results`: `result-beside-a-log-destroyed`, `unmounted-disk-loses-the-work`, `empty-out-exits-0`, and `work-is-told-from-scratch`, with 24 jobs; and `work-in-memory-outlives-kills`.

@@ -1,0 +1,26 @@
+# Sharing a cluster
+
+**The problem.** A second job failed at once, and nothing said whose the first was. After a suspension a workflow saw a failure, and its next try was refused.
+
+## Waiting
+
+| Option | |
+|---|---|
+| A queue on the nodes | It would be fair. But idle nodes have no log and no leader, and each starts a new process for every guest. Sites that need order have Slurm. |
+| Wait before the run is made, and start again if another was quicker | The streams and the signals' handlers are opened once in a process. |
+| **Repeat the meeting of the nodes** | Chosen. The run is on record meanwhile, so `list`, `stop` and Ctrl-C work as in any loading. |
+
+Two clients that reserve all nodes at once can each get a part, and both fail. So the node with the lowest address is reserved first, alone.
+
+The board's date was taken when the flags were checked, and would have been days old. It is now taken when the nodes are reserved.
+
+## Whose job
+
+Each replica already kept a note from its client. That now has the user, the host, the start of the command and the time, so no message changed.
+
+## `--or-resume`
+
+It resumes exactly where `run` would refuse the folder. A folder's guest may be of another job, whose results would then pass for this one's with status 0. So the command, the inputs, `--out`, `--workdir` and `--disk` must be the same.
+The contents of the inputs are not compared.
+
+**Test.** `tests/defects/results/runs-wait-for-a-shared-cluster`.
