@@ -6,13 +6,17 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use spanvm_control::{CallError, Reply, Request};
+use spanvm_capacity::Bytes;
+use spanvm_control::{CallError, GuestStatus, Reply, Request};
 use spanvm_job::record::{Kind, Record};
+use spanvm_transport::Keys;
+use spanvm_units::Member;
 
 use crate::cluster::route;
 use crate::cluster::survivor::PATIENCE;
 use crate::cluster::target::Target;
 use crate::cluster::visit::Visit;
+use crate::host::fanout::try_fan_out;
 use crate::host::waiting::Wait;
 use crate::{Error, Size, Subject};
 
@@ -33,8 +37,33 @@ pub fn resize(subject: &Subject, vcpus: Option<u16>, memory: Option<Size>) -> Re
         _ => Ok(()),
     }
     .map_err(Error::ResizeRefused)?;
+    // A local guest may be larger than its machine, and then never uses all of its memory.
+    if let Some(memory) = memory
+        && !matches!(subject, Subject::State(state) if state.run()?.is_local())
+    {
+        check_room_for_logs(&target.status()?, &target.keys, memory)?;
+    }
     let added_bytes = memory.map_or(Ok(0), |memory| offer(&mut target, memory))?;
     take_up(&target, vcpus.unwrap_or(0), added_bytes).map(drop)
+}
+
+/// Redo logs grow with the guest's RAM. A folder that does not say how much room it has is left to the logs' own rules.
+fn check_room_for_logs(status: &GuestStatus, keys: &Keys, memory: Size) -> Result<(), Error> {
+    let Some(logs) = &status.durability else { return Ok(()) };
+    let more =
+        f64::from(memory.pages().saturating_sub(status.shape.ram_pages)) / f64::from(status.shape.ram_pages);
+    let members = || status.roster.members();
+    let check = |member: &Member| {
+        let sharers = members().filter(|other| other.file_system == member.file_system).count();
+        let needed = (logs.most_bytes as f64 * more) as u64 * sharers as u64;
+        match route::open(member.address, keys, PATIENCE).and_then(|mut it| it.call(&Request::Room)) {
+            Ok(Reply::Room(Some(free))) if free < needed => {
+                Err(Error::NoRoomForLog(member.address, Bytes(needed - free)))
+            }
+            _ => Ok(()),
+        }
+    };
+    try_fan_out(members(), check).map(drop)
 }
 
 /// Returns how much the guest has been offered beyond the RAM that it booted with.
