@@ -15,6 +15,8 @@ Only the last was built.
 The new stripes are *seeded* from the start, since zeros add up to zeros. Filling them like other new stripes would leave slabs without parity for a while, and a loss then could not be survived.
 Such a view takes nobody in, because a joiner would not know which slabs are new.
 
+The redo log takes the new columns as logged, as it does at power-on. At first it swept them, and the simulator found the gap: a power cut that also took one folder could not be recovered from meanwhile.
+
 A guest that began with room to spare has mirrors, and cannot reach its full size beside them. So it grows by the largest step that fits, the planner makes wider stripes, and it grows again. A request is first tried
 to its end on a copy of the planner, as a drain is, so a refusal changes nothing. For the same reason a guest that may grow gets a second parity in RAM only if its largest size would.
 

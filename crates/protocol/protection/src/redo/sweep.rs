@@ -9,7 +9,7 @@
 use std::collections::BTreeSet;
 
 use spanvm_planted::planted;
-use spanvm_units::{Code, NodeId, PAGE_BYTES, Room, View};
+use spanvm_units::{Code, NodeId, PAGE_BYTES, Room, SlabId, View};
 
 use super::record::Lap;
 use super::recovery::stripes_to_go_on_with;
@@ -47,6 +47,8 @@ pub(super) struct Sweep {
     wanted: BTreeSet<Holding>,
     /// The XORs that slabs are being rebuilt from, each with its slab.
     stand_ins: Vec<(Holding, Holding)>,
+    /// How many slabs the view has, once there is one.
+    slabs: Option<u32>,
     pub logged: BTreeSet<Holding>,
     pub lap: Lap,
     pass: Vec<Holding>,
@@ -98,9 +100,13 @@ impl Sweep {
     pub fn enter_view(&mut self, view: &View, me: NodeId, shards: usize) {
         self.wanted = wanted(view, me).collect();
         self.stand_ins = inherited(view, me, false).collect();
-        if view.resume.is_none() {
-            // Memory is zero at power-on, and all that is loaded comes as deltas.
-            self.logged = self.wanted.clone();
+        // Memory is zero at power-on and in the view that adds it, and all that is loaded comes as deltas.
+        let slabs_before = self.slabs.replace(view.shape.slabs());
+        if let Some(first) = if view.resume.is_none() { Some(0) } else { slabs_before } {
+            let slabs = (first..view.shape.slabs()).map(|slab| Holding::Slab(SlabId(slab)));
+            let stripes = view.stripes.iter().filter(|it| it.slabs.iter().all(|slab| slab.0 >= first));
+            let blank = slabs.chain(stripes.map(|it| Holding::Parity(it.id)));
+            self.logged.extend(blank.filter(|it| self.wanted.contains(it)));
         }
         for columns in [&mut self.logged, &mut self.lap.columns] {
             for (mirror, slab) in inherited(view, me, true) {

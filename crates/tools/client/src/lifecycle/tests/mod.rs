@@ -75,7 +75,9 @@ impl History {
     }
 
     fn resume(&mut self) -> bool {
-        self.give(Command::Resume { cluster: None, was_moved: false }) && self.give(Command::Attach)
+        // The user's word is taken, unless a witness knows better.
+        let was_moved = self.world.witness > Some(self.world.stored.view.max(self.world.folder.view));
+        self.give(Command::Resume { cluster: None, was_moved }) && self.give(Command::Attach)
     }
 
     /// Whatever has happened, the commands that the messages name finish the run, and free all that it holds.
