@@ -20,12 +20,21 @@ static uint64_t mix(uint64_t digest, uint64_t word) {
     return digest << 29 | digest >> 35;
 }
 
-// Adds a piece to a digest, and copies it in whole words. The CPU stores a word anywhere at full speed, which the compiler does not know.
+// The guest's CPU stores a word anywhere at full speed, which the compiler does not know.
+static void store_word(char *place, uint64_t word) {
+#ifdef __riscv
+    __asm__("sd %1, %0" : "=m"(*(char(*)[8])place) : "r"(word));
+#else
+    memcpy(place, &word, sizeof word);
+#endif
+}
+
+// Adds a piece to a digest, and copies it in whole words.
 static uint64_t mix_and_copy(uint64_t digest, const uint64_t *piece, size_t bytes, char *copy) {
 #pragma GCC unroll 8
     for (size_t index = 0; index < howmany(bytes, 8); index++) {
         digest = mix(digest, piece[index]);
-        __asm__("sd %1, %0" : "=m"(*(char(*)[8])(copy + 8 * index)) : "r"(piece[index]));
+        store_word(copy + 8 * index, piece[index]);
     }
     return mix(digest, bytes);
 }
