@@ -30,6 +30,8 @@ This run already had the first change below.
 | A full undo marks the pages in which at most two lines have changed, within 2,048 instructions a page. It used to mark all, within 128, and the rehash has 160. A table then stays one while chunks write single lines of it. | The rehash, seconds | 20 | 6 |
 | A node rents once rivals take half as many pages as it misses, in 24 regions or more. It used to wait until half of its misses were of pages that it had lost. | Seconds at 55 MIPS, before counting does 550 | 12 | under 1 |
 
+`lone_vs_one_node` gained nothing: 87 s over 5.1 before, and 88 over 5.7 after, where the bar is 4. That is one run each of `--length 100000 --pin-cores 1`, on nodes of 34 MiB, and not the figure's own size.
+
 ## What failed, and wrong guesses
 
 - **Taking a buffer's edges too,** at one line beside a page that is the vCPU's own. The kernel still missed once a lap, and the write-out did 64 MIPS either way.
