@@ -38,6 +38,7 @@ fn every_pair_of_nodes_is_lost_together_and_the_older_first() {
 fn output_stays_protected_through_crashes_in_repairs_and_all_other_faults() {
     let coverage = run_all(0..150, Faults::SecondParity, Frames::Plenty);
     assert!(coverage.frozen_for_good == 0 && coverage.views > 300 && coverage.resumed_rebuilds > 0);
+    assert!(coverage.copied_parities > 300);
 }
 
 #[test]

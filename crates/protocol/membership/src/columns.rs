@@ -111,6 +111,11 @@ impl Columns {
         self.all[at].member.id
     }
 
+    /// A member keeps a parity that it had.
+    pub fn give_parity(&mut self, node: NodeId, code: Code) {
+        self.add_parity(self.positions[&node], code);
+    }
+
     fn add_parity(&mut self, at: usize, code: Code) {
         self.givers.remove(&self.giver(at));
         for code in Code::ALL {

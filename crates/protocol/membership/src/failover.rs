@@ -3,18 +3,18 @@
 //! Only what the lost member held moves. Each of its slabs goes to the holder of its parity, and takes the
 //! parity's place there, so the survivors resume at once. A move that was being prepared is given up. New parity is
 //! made only if all of it fits, since a part would protect nothing. A parity that a degraded stripe can spare protects
-//! the guest until then.
+//! the guest until then. The new stripes are the old ones, mended, unless fresh ones leave more room.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use spanvm_units::{Inheritance, Member, NodeId, SlabId, Stripe, View};
+use spanvm_units::{Inheritance, Load, Member, NodeId, SlabId, Stripe, View};
 
 use crate::assign::ids;
 use crate::fit::has_room_for;
 use crate::hub;
 use crate::margin::drop_useless_parity;
 use crate::planner::Planner;
-use crate::stripes::Striper;
+use crate::stripes::{Striper, leaves_ample_room};
 
 impl Planner {
     /// Finds a new place for everything that a view still gives to the `lost` nodes, which are no longer members.
@@ -45,14 +45,33 @@ impl Planner {
             Striper::new(view.shape, &storage_nodes, &view.homes, &view.homes).with_at_most(parities)
         });
         let stripers = stripers.clone().chain(stripers.filter_map(|it| it.passing_over_full(view)));
-        let choices = Vec::from_iter(
-            stripers.map(|it| it.cover(uncovered.clone(), &view.stripes, &mut self.next_stripe)),
-        );
+        // Mended stripes may cost a join two more views, each of which would empty a hub's cache.
+        let (may_mend, mut choices) = (storage_nodes.len() == members.len(), Vec::new());
+        for striper in stripers {
+            let afresh = striper.cover(uncovered.clone(), &view.stripes, &mut self.next_stripe);
+            let mended = may_mend.then(|| striper.mend(view, &uncovered, &mut self.next_stripe));
+            choices.extend(mended.filter(|mended| is_as_good(view, mended, &afresh)));
+            choices.push(afresh);
+        }
         let fitting = |view: &View| choices.iter().find(|fresh| has_room_for(view, fresh));
         if let Some(fresh) = fitting(view).or_else(|| drop_useless_parity(view).then(|| fitting(view))?) {
             view.stripes.extend_from_slice(fresh);
         }
     }
+}
+
+/// Whether mended stripes have as many parities as fresh ones, and leave the fullest member ample room or nearly as much.
+fn is_as_good(view: &View, mended: &[Stripe], afresh: &[Stripe]) -> bool {
+    let tightest =
+        |added| Load::tightest(view.shape, &view.members, &view.homes, &[&view.stripes[..], added].concat());
+    let ((member, load), (best_member, best_load)) = (tightest(mended), tightest(afresh));
+    let best_spare = best_load.spare_on(&best_member);
+    let slack_pages =
+        i64::from((2 * view.shape.slab_pages).max(member.budget_pages / 32)).max(best_spare / 8);
+    let parities = |stripes: &[Stripe]| stripes.iter().map(|stripe| stripe.holders().count()).min();
+    parities(mended) >= parities(afresh)
+        && (load.spare_on(&member) + slack_pages >= best_spare
+            || leaves_ample_room(view.shape, &member, load))
 }
 
 /// Takes apart the stripes that have lost a part or were never filled, and returns the slabs that are in no other. Each lost slab takes the

@@ -4,6 +4,8 @@
 //! homes that they have and the homes that they are going to alike, so a stripe protects them throughout.
 //! Stripes are as wide as they may be, unless narrower ones leave every node half of its budget, or some node is too full for parity.
 
+mod mend;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use spanvm_units::{

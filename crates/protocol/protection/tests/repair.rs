@@ -11,8 +11,8 @@ use rand_chacha::ChaCha8Rng;
 use spanvm_memory::{Frame, PageBytes, Pool};
 use spanvm_protection::{Action, HomeStore, Message, Piece, Shard};
 use spanvm_units::{
-    Epoch, Inheritance, LINE_BYTES, Lane, Medium, Member, NodeId, PAGE_BYTES, PageNumber, Parity, Resume,
-    Shape, SlabId, Stripe, StripeId, Tolerance, View,
+    Code, Epoch, Inheritance, LINE_BYTES, Lane, Medium, Member, NodeId, PAGE_BYTES, PageNumber, Parity,
+    Resume, Shape, SlabId, Stripe, StripeId, Tolerance, View,
 };
 
 const SLABS: u32 = 3;
@@ -46,31 +46,51 @@ type Route = (NodeId, NodeId, Lane);
 
 impl Cluster {
     fn new(seed: u64, medium: Medium) -> Self {
+        let mut cluster = Self::before_first_view(seed, medium, SLABS, SLAB_PAGES, 1024).unwrap();
+        cluster.enter_view_with_new_stripe();
+        cluster
+    }
+
+    /// Many stripes, which membership lays out and mends.
+    fn planned(seed: u64, medium: Medium, slab_pages: u32) -> Self {
+        let with_budget =
+            |slabs| Self::before_first_view(seed, medium, 2 * NODES, slab_pages, slabs * slab_pages);
+        let tightest = (3..).find(|&slabs| with_budget(slabs).is_some_and(|it| it.view.has_second_parity()));
+        let mut cluster = with_budget(tightest.unwrap() + [0, 1, 20][seed as usize % 3]).unwrap();
+        cluster.enter_view();
+        cluster
+    }
+
+    fn before_first_view(
+        seed: u64,
+        medium: Medium,
+        slabs: u32,
+        slab_pages: u32,
+        budget_pages: u32,
+    ) -> Option<Self> {
         let shape = Shape {
-            slab_pages: SLAB_PAGES,
+            slab_pages,
             tolerance: Tolerance::two_losses(medium),
-            ..Shape::new(1, SLABS * SLAB_PAGES, 3, true)
+            allows_hub: false,
+            ..Shape::new(1, slabs * slab_pages, 3, true)
         };
         let member = |id| Member {
             id: NodeId(id),
             address: ([127, 0, 0, 1], 0).into(),
             pid: 0,
-            budget_pages: 1024,
+            budget_pages,
             spill_pages: u32::MAX,
             file_system: 0,
         };
-        let view = spanvm_membership::first_view(shape, (1..=NODES).map(member).collect()).unwrap();
-        let pool = Arc::new(Pool::new(4096, None).unwrap());
+        let view = spanvm_membership::first_view(shape, (1..=NODES).map(member).collect()).ok()?;
+        let pool = Arc::new(Pool::new(4096.max(8 * shape.ram_pages as usize), None).unwrap());
         let node = |id| {
             let store = HomeStore::new(id, shape, Shard { number: 0, count: 1 }, pool.clone());
             (id, Node { store, committed: Epoch(0), staged: None })
         };
         let (rng, nodes) = (ChaCha8Rng::seed_from_u64(seed), (1..=NODES).map(NodeId).map(node).collect());
         let (lanes, committed, writes, demanded, pairs) = Default::default();
-        let mut cluster =
-            Self { rng, view, nodes, lanes, committed, is_whole: true, writes, demanded, pairs };
-        cluster.enter_view_with_new_stripe();
-        cluster
+        Some(Self { rng, view, nodes, lanes, committed, is_whole: true, writes, demanded, pairs })
     }
 
     fn enter_view_with_new_stripe(&mut self) {
@@ -85,6 +105,10 @@ impl Cluster {
             second_holder: Some(holders[1]),
             seeded: self.is_whole,
         }];
+        self.enter_view();
+    }
+
+    fn enter_view(&mut self) {
         for id in Vec::from_iter(self.nodes.keys().copied()) {
             let (view, window) = (self.view.clone(), self.rng.random_range(1..24));
             self.call(id, |store, out| store.enter_view(&view, out));
@@ -135,7 +159,7 @@ impl Cluster {
     }
 
     fn write(&mut self) {
-        let page = PageNumber(self.rng.random_range(0..SLABS * SLAB_PAGES));
+        let page = PageNumber(self.rng.random_range(0..self.view.shape.ram_pages));
         let home = self.view.home_of(page);
         if self.node(home).store.is_lost(page) {
             self.demanded.insert(page);
@@ -214,18 +238,74 @@ impl Cluster {
             view.homes[slab] = from.holder;
             view.inheritances.push(Inheritance { slab: SlabId(slab as u32), from });
         }
+        self.pairs += usize::from(view.inheritances.len() == 2);
+        let resume = self.resume();
+        self.leave_view(lost);
+        self.view = View { degraded: spare, resume: Some(resume), ..view };
+        self.enter_view_with_new_stripe();
+    }
+
+    /// The same, into the view that membership makes.
+    fn fail_over(&mut self) {
+        let resume = Resume { is_held: true, ..self.resume() };
+        let mut last = View { resume: Some(resume), ..self.view.successor(self.is_whole) };
+        last.replicas.iter_mut().for_each(|replica| replica.seeded = true);
+        let lost = *self.nodes.keys().choose(&mut self.rng).unwrap();
+        let Some(view) = spanvm_membership::view_after_suspension(last.into(), Some(lost)) else { return };
+        let rebuilt = BTreeSet::from_iter(view.inheritances.iter().map(|it| it.from.stripe));
+        self.pairs += usize::from(rebuilt.len() < view.inheritances.len());
+        self.leave_view(lost);
+        self.view = Arc::unwrap_or_clone(view);
+        self.enter_view();
+    }
+
+    fn resume(&self) -> Resume {
+        let (epoch, devices_source) = (self.committed, self.view.devices);
+        Resume { epoch, vcpu_sources: Vec::new(), devices_source, is_held: false, failovers: 0 }
+    }
+
+    fn leave_view(&mut self, lost: NodeId) {
         self.nodes.remove(&lost);
         for id in Vec::from_iter(self.nodes.keys().copied()) {
             self.learn_commit(id);
             self.node(id).staged = None;
         }
-        let (epoch, devices_source) = (self.committed, view.devices);
-        let resume = Resume { epoch, vcpu_sources: Vec::new(), devices_source, is_held: false, failovers: 0 };
-        self.pairs += usize::from(view.inheritances.len() == 2);
-        self.writes.retain(|write| write.0 <= epoch);
+        self.writes.retain(|write| write.0 <= self.committed);
         (self.lanes, self.demanded, self.is_whole) = Default::default();
-        self.view = View { degraded: spare, resume: Some(resume), ..view };
-        self.enter_view_with_new_stripe();
+    }
+
+    /// Finishes the repair, and compares every parity that is in RAM with its slabs.
+    fn check_parities(&mut self) {
+        self.finish_repair();
+        let settled = Epoch(self.committed.0 + 3);
+        while self.nodes.values().any(|node| node.committed < settled) {
+            self.step(false);
+        }
+        self.nodes.values_mut().for_each(|node| _ = node.store.update_parity(Piece::WHOLE));
+        let (shape, parities) = (self.view.shape, self.view.stripes.iter().flat_map(Stripe::parities));
+        let double = |byte: u8| byte << 1 ^ if byte >= 0x80 { 0x1d } else { 0 };
+        for parity in parities.filter(|it| it.code == Code::Xor || !shape.tolerance.logs_parity()) {
+            for row in 0..shape.slab_pages {
+                let frame = self.nodes[&parity.holder].store.parity_frame(parity.stripe, PageNumber(row));
+                let mut rest = frame.map_or([0; PAGE_BYTES], Frame::to_bytes);
+                for &slab in &parity.slabs {
+                    let mut term = self.checked_content(shape.page(slab, row));
+                    (0..parity.exponent_of(slab).unwrap()).for_each(|_| term = term.map(double));
+                    rest.iter_mut().zip(term).for_each(|(sum, byte)| *sum ^= byte);
+                }
+                assert!(rest == [0; PAGE_BYTES], "row {row} of {parity:?} is wrong");
+            }
+        }
+    }
+
+    fn finish_repair(&mut self) {
+        let is_repaired = (0..100_000).any(|_| {
+            self.step(false);
+            self.is_whole
+        });
+        assert!(is_repaired && self.demanded.is_empty());
+        assert!(self.nodes.values().all(|node| node.store.rows_left() == 0));
+        (0..self.view.shape.ram_pages).for_each(|page| _ = self.checked_content(PageNumber(page)));
     }
 }
 
@@ -249,16 +329,51 @@ fn interrupt_repairs(medium: Medium) {
             (0..cluster.rng.random_range(0..most_steps)).for_each(|_| cluster.step(true));
             cluster.lose_a_node();
         }
-        let is_repaired = (0..100_000).any(|_| {
-            cluster.step(false);
-            cluster.is_whole
-        });
-        assert!(is_repaired && cluster.demanded.is_empty());
-        assert!(cluster.nodes.values().all(|node| node.store.rows_left() == 0));
-        (0..SLABS * SLAB_PAGES).for_each(|page| _ = cluster.checked_content(PageNumber(page)));
+        cluster.finish_repair();
         pairs += cluster.pairs;
     }
     assert!(pairs > 100, "only {pairs} views had two slabs to rebuild");
+}
+
+/// A second parity on disk that was copied wrongly shows only after two more losses.
+#[test]
+fn mended_stripes_lose_no_write_through_further_losses() {
+    let (mut pairs, mut copies, mut differences) = (0, 0, 0);
+    for seed in 0..100 {
+        println!("seed {seed}");
+        // The long columns have several bins on disk, and take several epochs to copy.
+        let (medium, slab_pages) =
+            ([Medium::Ram, Medium::Disk][seed % 2], if seed % 10 < 8 { 16 } else { 512 });
+        let mut cluster = Cluster::planned(seed as u64, medium, slab_pages);
+        (0..5000).for_each(|_| cluster.step(true));
+        while cluster.nodes.len() > LEAST_NODES {
+            cluster.fail_over();
+            for fill in cluster.view.fills().filter(|fill| fill.base.is_some()) {
+                (copies, differences) = (copies + 1, differences + fill.slabs_to_read().count());
+            }
+            let most_steps = 1 << cluster.rng.random_range(4..14);
+            (0..cluster.rng.random_range(0..most_steps)).for_each(|_| cluster.step(true));
+            if cluster.rng.random_ratio(1, 3) {
+                cluster.check_parities();
+            }
+        }
+        cluster.check_parities();
+        pairs += cluster.pairs;
+    }
+    assert!(pairs > 20 && copies > 250 && differences > 100, "{pairs}, {copies} and {differences}");
+}
+
+/// A release build has no planted bugs.
+#[cfg(debug_assertions)]
+#[test]
+fn bugs_in_mending_are_caught() {
+    for bug in ["copy-misses-deltas", "shared-pair", "unread-difference"] {
+        let mut test = std::process::Command::new(std::env::current_exe().unwrap());
+        test.env("SPANVM_PLANT", bug)
+            .args(["--exact", "mended_stripes_lose_no_write_through_further_losses"]);
+        let report = String::from_utf8(test.output().unwrap().stdout).unwrap();
+        assert!(report.contains("is wrong"), "{bug} escaped: {report}");
+    }
 }
 
 #[test]
