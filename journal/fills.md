@@ -41,3 +41,26 @@ With everything, 64 vCPUs filled 4 GiB in 10.1 s on the eight local nodes, and i
 - The lender fetches eight pages of Linux's records for each huge page, and takes every tick. Whether one lender serves 384 fillers on real links is not known.
 - A kernel that fills, as when it reads a file into new memory, stays on the lender.
 - The boot has a rule of its own, which follows runs of ordinary writes, since nothing clears the page records and no kernel can be lent.
+
+## Hundreds of fillers behind one lender
+
+The lender had never served more than 64 fillers on links with a limit. So twelve nodes ran in network namespaces on twelve cores, with links of 600 Mbit/s and round trips of 1.5 ms. They had 192 vCPUs, and the lender four cores.
+That is about the lender's share of cores and of its link for each vCPU on 64 machines. The lender was stopped in the fill. Each figure is one run, and the guests had 12 to 24 GiB.
+
+| What was seen | Change |
+|---|---|
+| **The lender's link is the limit.** At each cut it sends home about 13 pages for each vCPU, which are the kernel's data for that CPU. That took 70 to 100 ms of every commit. Some vCPU was then always stalled, so epochs were hurried down to 256 to 600 pages, and the link carried little else. | A stall does not hurry a fill, but in a failover's grace. |
+| Credit could use all of an epoch, so the kernel's writes to its page records waited for the next. | Spread nodes give no credit in the last quarter. |
+| A view or a move finds each filler in the middle of a huge page, with no clear to send it out. So 192 fillers finished theirs on the lender, by the page: 40,000 misses of 40 ms each. | During a fill, a hart that misses three pages in order for writing is lent. |
+| The fill made no progress for 1.5 s after the failover, so it counted as over. The vCPUs were gathered, and stayed so throughout the repair. | A stalled fill lasts through a view's first 10 s, and through a repair in which it still writes. |
+
+| | Before | The first two changes, and the fourth for 10 s | With the third |
+|---|---|---|---|
+| MiB/s in the first 12 s, while threads start | 13 to 48 | 14 to 38 | 39 to 112 |
+| MiB/s later, of the 430 that the links allow | 120 to 200 | 150 to 210 | not reached |
+| Longest silence through the loss, s | 2.5 | **7.4** | 2.8 |
+
+The gain of the first two is within the noise. The guest's disk was still busy in these short runs, and its requests hurried most epochs anyway.
+
+**Left.** The lender could send only the changed bytes of those pages, which needs a twin of each. On 64 nodes the busiest holder has six or seven homes' changes where the mean is two, which by arithmetic holds a fill to about 1.4 GiB/s
+on links of 176 MiB/s. A layout cannot cure that, since homes drift apart by more than a slab. Charging a home's credit by the number of streams on its holders should give half as much again, and was not built.

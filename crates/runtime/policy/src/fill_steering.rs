@@ -14,23 +14,38 @@ const LEAST_ACTIVE_VCPUS: u64 = 3;
 const FILL_BEFORE_SPREADING: u64 = 3 * WINDOW_TICKS;
 const LULL_BEFORE_END: u64 = 3 * GuestTime::TICKS_PER_SECOND / 2;
 
+/// A new view's lender has no copies, and on slow links takes seconds to fetch the kernel's pages. Gathering would only prolong that.
+/// A repair holds a fill up too.
+const WARMING_UP: u64 = 10 * GuestTime::TICKS_PER_SECOND;
+
 /// Whether a fill is under way, as one node works it out. Every node is given the same tallies.
 #[derive(Debug, Default)]
 pub struct FillSteering {
     window: Tally,
     filled_for: u64,
     lull: u64,
+    /// For how much longer a stalled guest is not taken to have stopped filling.
+    warms_up_for: u64,
 }
 
 impl FillSteering {
+    /// What a new view starts with.
+    #[must_use]
+    pub fn for_next_view(&self) -> Self {
+        Self { filled_for: self.filled_for, warms_up_for: WARMING_UP, ..Self::default() }
+    }
+
     /// Takes all nodes' tally of an epoch, and says whether one is. None begins while the vCPUs [have to stay](crate::Steering::keeps_gathered).
     pub fn handle_tally(&mut self, tally: Tally, must_stay_gathered: bool) -> bool {
         self.window.extend(tally);
         if self.window.elapsed >= WINDOW_TICKS {
+            let is_slowed = self.warms_up_for > 0 || self.window.is_repairing && self.window.filled_pages > 0;
+            let is_held_up = is_slowed && self.is_under_way() && self.window.has_stall();
             let Tally { elapsed, instructions, active, filled_pages, .. } = std::mem::take(&mut self.window);
             let fills = instructions < filled_pages.saturating_mul(MOST_INSTRUCTIONS_PER_PAGE)
                 && active / LEAST_ACTIVE_VCPUS >= elapsed;
-            self.lull = if fills { 0 } else { self.lull.saturating_add(elapsed) };
+            self.warms_up_for = self.warms_up_for.saturating_sub(elapsed);
+            self.lull = if fills || is_held_up { 0 } else { self.lull.saturating_add(elapsed) };
             if fills && (self.is_under_way() || !must_stay_gathered) {
                 self.filled_for = self.filled_for.saturating_add(elapsed);
             } else if self.lull >= LULL_BEFORE_END {

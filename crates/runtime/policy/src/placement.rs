@@ -96,7 +96,7 @@ impl Placer {
         let tallies = Tallies {
             running: Tally { lesson, is_busy_with_lines: rented_pages > 0, rented_pages, ..Tally::default() },
             stalls: stalls.for_next_view(),
-            fill: std::mem::take(fill),
+            fill: fill.for_next_view(),
             ..Tallies::default()
         };
         *self = Self { since: now, offer, switches, tallies: Mutex::leaf(tallies), ..Self::default() };
@@ -233,6 +233,11 @@ impl Placer {
     /// That sum, of the last epoch for which it is known.
     pub fn last_tally(&self) -> Tally {
         self.tallies.lock().last
+    }
+
+    /// Whether a program's threads fill new memory.
+    pub fn has_fill(&self) -> bool {
+        self.tallies.lock().fill.is_under_way()
     }
 
     /// Whether the vCPUs are to be spread because their booting kernel fills memory.

@@ -60,3 +60,29 @@ fn a_hart_is_lent_for_the_huge_page_that_was_cleared_for_it_and_its_other_progra
     assert!(!leaves_after(0, true, shell) && !leaves_after(0, false, shell));
     assert!(leaves_after(0, true, filler));
 }
+
+#[test]
+fn a_fill_outlasts_the_cold_start_of_a_view_for_a_while_but_not_its_own_end() {
+    let stalled = Tally { filled_pages: 0, longest_stall: 5 * WINDOW_TICKS, ..filling(8) };
+    let mut before = FillSteering::default();
+    assert_eq!(windows_until(&mut before.for_next_view(), stalled, true), None);
+    assert_eq!(windows_until(&mut before, filling(8), true), Some(3));
+    let ended = Tally { longest_stall: 0, ..stalled };
+    assert_eq!(windows_until(&mut before.for_next_view(), ended, false), Some(15));
+    let cold = &mut before.for_next_view();
+    assert_eq!(windows_until(cold, stalled, false), None);
+    let in_repair = Tally { is_repairing: true, ..stalled };
+    assert_eq!(windows_until(cold, Tally { filled_pages: 1, ..in_repair }, false), None);
+    assert_eq!(windows_until(cold, in_repair, false), Some(15));
+}
+
+#[test]
+fn a_hart_that_writes_pages_in_order_is_lent_during_a_fill_although_no_clear_was_seen() {
+    let leaves = |pages: [u32; 3], has_fill| {
+        let (crowd, mut outings) = (Crowd::new(Lending::AfterStall, 8), Outings::default());
+        pages.into_iter().for_each(|page| outings.handle_write_miss(PageNumber(page), || has_fill));
+        outings.should_leave(Cpu { is_user: true, ..Cpu::default() }, &crowd, true)
+    };
+    assert!(leaves([700, 701, 705], true));
+    assert!(!leaves([700, 701, 705], false) && !leaves([700, 701, 40], true) && !leaves([700; 3], true));
+}

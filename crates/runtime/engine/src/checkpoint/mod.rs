@@ -340,7 +340,11 @@ impl State {
                 node.policy.on_tally(&tally);
                 self.repair.handle_count(tally.pages_to_repair, node.host_time());
                 self.pace.handle_busiest_writer(tally.written_pages);
-                if (tally.has_exchange || tally.has_stall()) && node.policy.uses(Heuristic::Hurry) {
+                // Each cut has a fill's lender send all of the kernel's busy pages home, so shorter epochs would only stall it more.
+                let may_cure_stall = !node.policy.placer.has_fill() || node.policy.grace.is_failovers();
+                if (tally.has_exchange || tally.has_stall() && may_cure_stall)
+                    && node.policy.uses(Heuristic::Hurry)
+                {
                     self.pace.hurry(tally.is_link_slow);
                 }
                 self.send_checkpoints(node, have_moved, out);

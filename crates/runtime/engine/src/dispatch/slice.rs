@@ -221,6 +221,12 @@ impl Slice<'_> {
             loans
                 .outings
                 .end_slice(now, retired, cpu.is_user, ending, |page| lending::is_taken(self.guest, page));
+            if let Exit::Miss { page, access: Access::Write } = exit
+                && cpu.is_user
+                && !loans.is_borrower
+            {
+                loans.outings.handle_write_miss(page, || node.policy.placer.has_fill());
+            }
         }
         if retired >= HEADWAY_INSTRUCTIONS {
             self.state.vcpu.hart.headway_at = now;

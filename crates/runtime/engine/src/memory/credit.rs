@@ -121,7 +121,12 @@ impl Call<'_> {
         let limit = self.memory.write_limit_pages(node).unwrap_or(usize::MAX);
         let portions = PORTIONS_PER_EPOCH.max(PORTIONS_PER_SPREAD_NODE * askers);
         let pages = (limit / portions).clamp(1, MOST_PORTION_PAGES);
-        let has_room = !node.is_protected() || undo.reserve(node, pages, claim);
+        // The rest of an epoch that fills have nearly used up is for their kernel, whose writes must not wait for the cut.
+        let is_kept_back = claim == Claim::Ordinary && !node.is_gathered() && undo.is_nearly_full(node.epoch);
+        if is_kept_back {
+            node.cx.alarm.ring_now();
+        }
+        let has_room = !node.is_protected() || !is_kept_back && undo.reserve(node, pages, claim);
         match to {
             _ if !has_room => {}
             me if me == node.id => self.handle_credit(me, pages as u16).expect(OWN_MESSAGE),

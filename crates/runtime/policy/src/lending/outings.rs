@@ -9,6 +9,7 @@
 //!
 //! A hart whose kernel has just cleared a huge page for it leaves at once, and stays out for as long as [filling](crate::FillSteering) that could take,
 //! or until its program calls the kernel. Meanwhile its other programs stay with the kernel, where their pages are.
+//! A view or a move finds each filler in the middle of a huge page. It leaves in the same way once it has missed a few pages in order.
 //!
 //! A miss is a *fight* if a page that the hart missed earlier has been taken away again. Fights are for the [`Crowd`] to judge.
 
@@ -40,6 +41,9 @@ const WORTHWHILE_INSTRUCTIONS: u64 = 50_000_000;
 const REMEMBERED_MISSES: usize = 127;
 /// Half of a huge page.
 const LEAST_CLEARED_PAGES: u64 = 256;
+const MISSES_IN_ORDER: u8 = 3;
+/// Prefetching may have brought the pages between two of them.
+const LONGEST_STEP_PAGES: u32 = 16;
 
 /// The accounts of an outing, in ticks. They travel with the hart.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -64,6 +68,8 @@ pub struct Outings {
     /// In this visit to the kernel, and in the last that was no interrupt, unless that has been acted on.
     cleared_pages: u64,
     pages_to_fill: Option<u64>,
+    /// The last page that a program has missed for writing, and how many it has missed in order.
+    write_misses: (u32, u8),
     standing: Standing,
     unreported: Spent,
     wait: Wait,
@@ -136,6 +142,16 @@ impl Outings {
     /// The hart has skipped the clearing of a page.
     pub fn handle_clear(&mut self) {
         self.cleared_pages += 1;
+    }
+
+    /// The hart's program has missed a page for writing on the kernel's node. `has_fill` says whether the guest fills memory.
+    pub fn handle_write_miss(&mut self, page: PageNumber, has_fill: impl FnOnce() -> bool) {
+        let (last, in_order) = self.write_misses;
+        let follows = (1..=LONGEST_STEP_PAGES).contains(&page.0.wrapping_sub(last));
+        self.write_misses = (page.0, if follows { in_order.saturating_add(1) } else { 1 });
+        if self.write_misses.1 >= MISSES_IN_ORDER && has_fill() {
+            self.pages_to_fill = Some(LEAST_CLEARED_PAGES);
+        }
     }
 
     /// The kernel has returned to a program. Says whether the hart should stop, to be lent.
