@@ -127,6 +127,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [rebuild](rebuild.md) | One mechanism for rebuilding, moving and reseeding. |
 | [second-parity](second-parity.md) | Surviving any two losses. |
 | [mending](mending.md) | Repairing stripes in place, and why they stay wide. |
+| [giving-memory-back](giving-memory-back.md) | Why free page reporting was not built. |
 | [stopping-at-the-gate](stopping-at-the-gate.md) | Why a long wait for protection stops the guest and its clock. |
 | [the-margin](the-margin.md) | Why no plan lowers a guest's protection. |
 | [views-and-the-log](views-and-the-log.md) | Agreeing on commits and views, with Raft. |
