@@ -62,11 +62,7 @@ fn silence_until_repaired(guest: &Guest, victim: usize) -> Result<Loss> {
         nodes.iter().all(|node| node["id"] != before[victim].id)
     })?;
     eprintln!("the silent node was dropped after {:.1?}", fault_at.elapsed());
-    let survives = at_first["survives"].as_u64().min(Some((before.len() as u64 - 2) / 2));
-    let repaired_at = guest.wait_for_status("before the repair had ended", |status, nodes| {
-        status["survives"].as_u64() >= survives
-            && nodes.iter().all(|node| node["dials"]["rebuild_bytes"] == 0)
-    })?;
+    let repaired_at = guest.wait_for_protection(Some(before[victim]))?;
     let at_last = guest.state.status()?;
     let growth =
         |count| total(&at_last, count, before[victim].id) - total(&at_first, count, before[victim].id);
