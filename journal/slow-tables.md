@@ -22,3 +22,27 @@ We had guessed that exchanges with the disk kept the vCPUs gathered. But the tab
 
 Does abyss get from its start to right contigs on ten machines of eight cores, with a filter of 100 GiB and 64 threads, in a time that would make 40 minutes possible at full size? One machine cannot say: the gathered node
 needs eight cores of its own, links with a limit, and homes with room for every page that is touched. If it does, 64 machines can answer how the boot, abyss, a fill and two losses go at 384 vCPUs and 1,440 GiB.
+
+## The answer: no
+
+Ten VMs of eight cores, with round trips of about 3 ms, 64 vCPUs and 64 threads. The filter had 100 GiB in the first run, and then 40 GiB on nodes of 10 GiB, which zeroes sooner. Each row is one run.
+
+| Build | Loading, MIPS | What was wrong |
+|---|---|---|
+| As above | 21 to 37 | A large node needs 6 s of misses to see twice its room, and forgot that at once. It now stands while the table is in use. |
+| With that | 25 to 120 | A vCPU that had fallen behind got only pages, at 5.7 ms each, and so stayed behind. Tries of spreading cost a cold cache every 10 s. |
+| **With lines for those too, and no try while the gathered node only waits** | 55 to 124 | |
+
+| The last build's phase | Seconds | MIPS | The vCPUs' time | The limit, and how it is counted |
+|---|---|---|---|---|
+| Boot | 49 | | | |
+| Zeroing 40 GiB | about 35 | 215 | One thread. The other runs took 0.9 and 1.4 s a GiB on these machines. | 12 s |
+| Loading | about 490 | 54 to 95 | Owned lines 43 to 65%, idle 21% for want of reads, pages 5 to 19% | About 100 s: 120 million lines through one link |
+| Extending | Stopped after 590, with a fifth done | 24 to 41 | Owned lines 66%: 3,000 waits a second, of 14 ms and 15 lines each | |
+
+All of that is one machine's, so there is no tail. **The job would take about an hour, and was stopped,** so its contigs are unchecked. At full size the filter's zeroing alone would add 18 to 28 minutes. So abyss was not run on 64 machines.
+
+- **A wait for a batch takes 14 to 25 ms,** where a round trip takes 3. It ends with the slowest of nine homes, whose tunnels and first touches share their cores. We did not split that further.
+- **Extending is a chain.** A pass finds 15 lines, so only more threads or shorter trips can help.
+- With `-v`, abyss counts its filter's bytes on one thread after loading. That streamed at 300 to 780 MIPS, and had not ended after five minutes.
+- Output was once silent for 5.2 s with no fault, while the vCPUs changed between lent, spread and gathered as loading began.
