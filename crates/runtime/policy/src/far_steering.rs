@@ -5,6 +5,10 @@
 //! all the time. Both get less done than one node's cores would. So they are gathered, for twice as long each time in a row.
 //! So are vCPUs behind slow links, if they wait so much that one node's cores would do, and for as long as those do. Gathered, they at least need no votes.
 //! When no lines have been fetched for a while, or one node might hold the table, [`Steering`](crate::Steering) decides.
+//!
+//! A table may fit one node and still be *dear* there: every cut sends home each page that has had one store, or many threads keep
+//! using it by the line. They are then spread until it has been quiet for much longer, since a trial of gathering would end every
+//! lesson and no trial of spreading is long enough to make copies.
 
 use spanvm_units::GuestTime;
 
@@ -28,6 +32,11 @@ const SLOW_LINK_TIMES: u64 = 4;
 /// A vCPU that its waits have put so far behind stands still, whatever it waits for.
 const LONGEST_STALL: u64 = 4 * SECOND / 5;
 const QUIET: u64 = 5 * SECOND;
+/// A page that a cut sends home costs its node more than twice so many instructions.
+const INSTRUCTIONS_PER_WRITTEN_PAGE: u64 = 2_000;
+/// That is longer than a trial takes to show that a table is cheap on one node.
+const DEAR_BEFORE_SPREADING: u64 = 3 * SECOND / 2;
+const DEAR_FOR: u64 = 20 * SECOND;
 
 /// What the vCPUs should do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,6 +59,35 @@ pub struct FarSteering {
     waited_for: u64,
     quiet_for: u64,
     stay: u64,
+    dearness: Dearness,
+}
+
+/// What is known of a table that might fit one node.
+#[derive(Clone, Copy, Debug, Default)]
+struct Dearness {
+    /// For how long it has seemed dear, less the time that it has not.
+    evidence: u64,
+    /// For how much longer it counts as dear.
+    left: u64,
+}
+
+impl Dearness {
+    /// Says whether it counts as dear now.
+    fn handle_window(&mut self, window: &Tally, fights: bool) -> bool {
+        let rewrites =
+            window.instructions < window.written_pages.saturating_mul(INSTRUCTIONS_PER_WRITTEN_PAGE);
+        let uses_lines = window.relies_on_lines && window.is_busy_with_lines && !window.has_hub && !fights;
+        let is_in_use = window.rented_pages > 0 && window.may_fit_one_node() && (rewrites || uses_lines);
+        self.evidence = match is_in_use && window.lacks_cores() {
+            true => DEAR_BEFORE_SPREADING.min(self.evidence.saturating_add(window.elapsed)),
+            false => self.evidence.saturating_sub(window.elapsed),
+        };
+        self.left = match () {
+            _ if self.evidence == DEAR_BEFORE_SPREADING || self.left > 0 && is_in_use => DEAR_FOR,
+            _ => self.left.saturating_sub(window.elapsed),
+        };
+        self.left > 0 && !window.is_link_slow
+    }
 }
 
 impl FarSteering {
@@ -62,7 +100,8 @@ impl FarSteering {
             let course =
                 self.choose(&window).filter(|&course| course == Course::Gather || !must_stay_gathered);
             if course != self.course {
-                *self = Self { course, now: self.now, since: self.now, stay: self.stay, ..Self::default() };
+                let Self { now, stay, dearness, .. } = *self;
+                *self = Self { course, now, since: now, stay, dearness, ..Self::default() };
             }
         }
         self.course
@@ -80,11 +119,11 @@ impl FarSteering {
 
     fn choose(&mut self, window: &Tally) -> Option<Course> {
         let lasting = |so_far: u64, goes_on| if goes_on { so_far.saturating_add(window.elapsed) } else { 0 };
-        // If one node can hold a table that is only read, then so can each. Copying it takes far longer than a trial.
-        let has_table =
-            window.is_busy_with_lines && (window.is_table_only_read || !window.may_fit_one_node());
         let fights = window.instructions < window.lost_chunks.saturating_mul(INSTRUCTIONS_PER_LOST_CHUNK)
             || window.instructions < window.voted_chunks.saturating_mul(INSTRUCTIONS_PER_VOTE);
+        // If one node can hold a table that is only read, then so can each. Copying it takes far longer than a trial.
+        let has_table = self.dearness.handle_window(window, fights)
+            || window.is_busy_with_lines && (window.is_table_only_read || !window.may_fit_one_node());
         (self.fought_for, self.quiet_for) =
             (lasting(self.fought_for, fights), lasting(self.quiet_for, !has_table));
         self.waited_for = match window.is_link_slow && window.only_waits_for_lines() {

@@ -340,7 +340,7 @@ impl Grains {
 
     /// About how many pages those have lately come from.
     pub fn rented_pages(&self) -> u64 {
-        self.regions.used_pages().max(self.scatter.vast_pages().unwrap_or(0)) as u64
+        self.regions.used_pages().max(self.scatter.pages()) as u64
     }
 
     /// Over how many pages the misses of whole ones have lately been scattered.

@@ -322,7 +322,7 @@ impl Tally {
     }
 
     /// Whether more vCPUs have work than one node has cores.
-    fn lacks_cores(&self) -> bool {
+    pub(crate) fn lacks_cores(&self) -> bool {
         self.active - self.active / 5 > self.one_node()
     }
 }
