@@ -78,6 +78,7 @@ counts! {
     CreditedWrites "credited_writes" "First writes to a copy in an epoch that needed no round trip",
     OwnPages "own_pages" "Far pages that came whole, since their home had seen only one vCPU use them",
     LoopPages "loop_pages" "Pages that a loop of system calls took whole",
+    LoopTurns "loop_turns" "Times that such a loop kept the pages that it writes for some milliseconds",
     WriteBacks "write_backs" "Copies that were sent home at a cut, and kept",
     SkippedClears "skipped_clears" "Times that a vCPU was about to clear memory, and found its page blank",
     LeaseRequests "lease_requests" "Leases on extents that this node asked for",

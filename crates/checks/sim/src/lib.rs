@@ -78,6 +78,8 @@ pub struct Coverage {
     pub followed_loads: u64,
     /// Chunks that committed under the holds of an earlier one.
     pub held_chunks: u64,
+    /// Turns that loops of traps took on whole pages.
+    pub turns: u64,
     /// Votes that were held again after a busy home.
     pub repeated_votes: u64,
     /// Faults that were injected.
@@ -240,6 +242,7 @@ impl std::ops::AddAssign for Coverage {
         self.stale_chunks += other.stale_chunks;
         self.repeated_votes += other.repeated_votes;
         self.held_chunks += other.held_chunks;
+        self.turns += other.turns;
         self.followed_loads += other.followed_loads;
         self.faults += other.faults;
         self.refusals += other.refusals;

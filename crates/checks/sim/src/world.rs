@@ -151,6 +151,7 @@ impl World {
             self.coverage.stale_chunks += counts.get(Count::StaleChunks);
             self.coverage.repeated_votes += counts.get(Count::RepeatedVotes);
             self.coverage.held_chunks += counts.get(Count::HeldChunks);
+            self.coverage.turns += counts.get(Count::LoopTurns);
             self.coverage.followed_loads += counts.get(Count::FollowedLoads);
             self.coverage.evictions += counts.get(Count::Evictions);
             self.coverage.credited_writes += counts.get(Count::CreditedWrites);

@@ -92,6 +92,7 @@ fn chunks_are_atomic_under_holds_that_outlast_a_trap() {
     }
     println!("{coverage:?}");
     assert!(coverage.held_chunks > 500 && coverage.stale_chunks > 200 && coverage.views > 20);
+    assert!(coverage.turns > 10, "{coverage:?}");
 }
 
 #[test]

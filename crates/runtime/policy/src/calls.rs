@@ -4,8 +4,13 @@
 //! laps have used it. A page that others want back at once is eight times as dear the next time, and so soon stays far.
 //!
 //! A page that its calls write is a *buffer*, which it will read in order. It keeps that whole too, until others want it.
+//!
+//! A page that the loop writes may also have words that every other thread's chunks read, as the main thread's stack does. Laps on
+//! lines are ten times as slow as on pages, and each vote of those threads would take the page back. So the loop takes *turns*: for some
+//! milliseconds it runs on whole pages, and keeps those that it writes, while the votes wait. Between turns it runs some laps on lines.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use spanvm_units::PageNumber;
@@ -23,6 +28,11 @@ const LONGEST_GAP_LAPS: u32 = 4;
 const MOST_PAGES: usize = 64;
 /// Most of these are only the kernel's.
 const MOST_BUFFERS: usize = 32;
+/// So many laps that write a page which has bounced earn a turn. They take long enough for the votes that have waited.
+const LAPS_PER_TURN: u32 = 12;
+const TURN: Duration = Duration::from_millis(10);
+/// A vCPU that misses more far pages in a turn has left its loop.
+const MOST_MISSES_PER_TURN: u32 = 12;
 
 /// What one vCPU knows of its loop.
 #[derive(Debug, Default)]
@@ -31,6 +41,15 @@ pub struct Calls {
     laps_in_a_row: u32,
     pages: FxHashMap<PageNumber, Rent>,
     buffers: VecDeque<PageNumber>,
+    laps_for_turn: u32,
+    turn: Option<Turn>,
+}
+
+#[derive(Debug)]
+struct Turn {
+    until: Duration,
+    misses: u32,
+    kept: Vec<PageNumber>,
 }
 
 #[derive(Debug)]
@@ -50,7 +69,7 @@ impl Calls {
 
     /// A long chunk has committed.
     pub fn handle_long_chunk(&mut self) {
-        self.laps_in_a_row = 0;
+        (self.laps_in_a_row, self.laps_for_turn) = (0, 0);
         self.buffers.clear();
     }
 
@@ -82,6 +101,54 @@ impl Calls {
         let first_use =
             || Rent { paid: 0, price: LEAST_PRICE, last_lap: lap.wrapping_sub(1), taken_at: None };
         pages.filter(|&page| self.pages.entry(page).or_insert_with(first_use).pay(lap, retired)).collect()
+    }
+}
+
+/// Turns.
+impl Calls {
+    /// The last lap has written some far pages. Says whether a turn begins.
+    pub fn handle_writes(&mut self, mut pages: impl Iterator<Item = PageNumber>, now: Duration) -> bool {
+        let has_bounced = |page| self.pages.get(&page).is_some_and(|rent| rent.price > LEAST_PRICE);
+        self.laps_for_turn += u32::from(self.are_looping() && pages.any(has_bounced));
+        let begins = self.laps_for_turn >= LAPS_PER_TURN;
+        if begins {
+            self.pages.values_mut().for_each(|rent| (rent.paid, rent.taken_at) = (0, None));
+            (self.laps_for_turn, self.turn) =
+                (0, Some(Turn { until: now + TURN, misses: 0, kept: Vec::new() }));
+        }
+        begins
+    }
+
+    /// Whether a turn has begun, and has not been ended since. Its time may be up.
+    pub fn has_turn(&self) -> bool {
+        self.turn.is_some()
+    }
+
+    /// The program has missed a far page. Says whether to ask for all of it.
+    pub fn handle_far_miss(&mut self, now: Duration) -> bool {
+        self.turn.as_mut().is_some_and(|turn| {
+            turn.misses += 1;
+            now < turn.until && turn.misses <= MOST_MISSES_PER_TURN
+        })
+    }
+
+    /// The vCPU is about to write a whole page. Says until when to keep that from other nodes, if at all.
+    pub fn handle_whole_write(&mut self, page: PageNumber, now: Duration) -> Option<Duration> {
+        let turn = self.turn.as_mut().filter(|turn| now < turn.until && !turn.kept.contains(&page))?;
+        self.pages.contains_key(&page).then(|| {
+            turn.kept.push(page);
+            turn.until
+        })
+    }
+
+    /// Whether the turn keeps a page.
+    pub fn keeps(&self, page: PageNumber) -> bool {
+        self.turn.as_ref().is_some_and(|turn| turn.kept.contains(&page))
+    }
+
+    /// The turn is over.
+    pub fn end_turn(&mut self) {
+        self.turn = None;
     }
 }
 

@@ -205,6 +205,11 @@ impl Grains {
         self.set(page, LOST);
     }
 
+    /// A vCPU keeps a page for a [turn](crate::Calls). The chunks of its neighbours wait for that at the home, as all others do.
+    pub fn on_turn(&self, page: PageNumber) {
+        self.set(page, BOUNCING);
+    }
+
     /// A scan has found that an array of pointers leads to some lines.
     pub fn on_items(&self, lines: impl Iterator<Item = LineNumber>) {
         lines.step_by(FINDS_PER_PAYMENT.into()).for_each(|line| self.regions.handle_item(line.page()));

@@ -1,6 +1,7 @@
 //! Which pages a loop of system calls takes whole.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use spanvm_policy::Calls;
 use spanvm_units::PageNumber;
@@ -41,4 +42,35 @@ fn only_a_loop_has_buffers() {
     assert!(calls.handle_kernel_write(page) && calls.is_buffer(page));
     calls.handle_long_chunk();
     assert!(!calls.is_buffer(page) && !calls.handle_kernel_write(page));
+}
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+/// The laps after which a turn begins, if each uses one page and `writes` it or not.
+fn turns(calls: &mut Calls, laps: Range<u64>, writes: bool) -> Vec<u64> {
+    let mut begins = |lap: u64| {
+        takings(calls, lap..lap + 1, |_| 7);
+        calls.handle_writes(writes.then_some(PageNumber(7)).into_iter(), Duration::ZERO)
+    };
+    laps.filter(|&lap| begins(lap)).collect()
+}
+
+#[test]
+fn only_a_loop_that_writes_a_page_which_bounces_takes_turns() {
+    assert_eq!(turns(&mut Calls::default(), 0..45, true), [16, 28, 40]);
+    assert_eq!(turns(&mut Calls::default(), 0..45, false), []);
+}
+
+#[test]
+fn turn_keeps_only_the_loops_pages_and_ends_with_its_time_or_in_a_table() {
+    let mut calls = Calls::default();
+    assert!(!calls.handle_far_miss(Duration::ZERO));
+    turns(&mut calls, 0..17, true);
+    let kept = [8, 7, 7].map(|page| calls.handle_whole_write(PageNumber(page), MILLISECOND));
+    assert_eq!(kept, [None, Some(10 * MILLISECOND), None]);
+    assert_eq!((0..100).filter(|_| calls.handle_far_miss(MILLISECOND)).count(), 12);
+
+    turns(&mut calls, 17..29, true);
+    assert!(!calls.handle_far_miss(10 * MILLISECOND));
+    assert_eq!(calls.handle_whole_write(PageNumber(7), 10 * MILLISECOND), None);
 }

@@ -266,6 +266,11 @@ impl<F: Copy> PageCache<F> {
         Some(frame)
     }
 
+    /// Pins a page that may be written now, as if a waiter had been woken. Says whether it has.
+    pub fn pin_writable(&mut self, page: PageNumber) -> bool {
+        self.lookup(page, Access::Write).map(|_| self.busy.entry(page).or_default().pins += 1).is_some()
+    }
+
     /// Whether a page will go as soon as it is unpinned.
     pub fn is_recalled(&self, page: PageNumber) -> bool {
         self.busy.get(&page).is_some_and(|busy| busy.recalled.is_some())

@@ -1,14 +1,17 @@
 //! Following policy's advice for a [loop of system calls](Calls), each lap of which is a chunk.
 //!
-//! It only changes which pages are near, which lines are peeked at and which words count as read. None of that can be wrong.
+//! It only changes which pages are near and for how long, which lines are peeked at and which words count as read. None of that can be wrong.
 
 use spanvm_chunks::{Change, Proposals};
+use spanvm_cpu::Exit;
 use spanvm_policy::{Calls, Heuristic};
 use spanvm_profile::Count;
 use spanvm_units::{Access, LineNumber, PageNumber, Words};
 
+use super::Dispatcher;
 use crate::chunker::{Chunker, SIZABLE_INSTRUCTIONS, Sequel};
 use crate::node::LocalNode;
+use crate::vcpus::VcpuState;
 
 /// The kernel also reads pages of which a program has used a line or two, as that of a futex, and others want those.
 const LEAST_BUFFER_LINES: usize = 8;
@@ -25,7 +28,10 @@ pub(super) fn note_end(node: &LocalNode, chunker: &mut Chunker, sequel: Sequel, 
                 take(node, page);
                 chunk.bought.push(page);
             }
-            if calls.are_looping() && !was_looping {
+            let written = changes(proposals).filter(|change| change.writes()).map(Change::page);
+            let has_turn = calls.handle_writes(written, node.host_time());
+            node.count(Count::LoopTurns, has_turn.into());
+            if has_turn || calls.are_looping() && !was_looping {
                 conflicts.on_loop();
             }
         }
@@ -49,6 +55,24 @@ fn handle_kernel_write(node: &LocalNode, chunker: &mut Chunker, page: PageNumber
     chunker.lines.drop_page(page);
     if chunker.calls.handle_kernel_write(page) {
         take(node, page);
+    }
+}
+
+/// The vCPU's own hart has been given a page to write.
+pub(super) fn handle_whole_write(guest: &Dispatcher, slot: usize, calls: &mut Calls, page: PageNumber) {
+    if let Some(until) = calls.handle_whole_write(page, guest.node.host_time()) {
+        guest.node.policy.grains.on_turn(page);
+        guest.memory(|memory| memory.keep_for_turn(page, guest.vcpus.id_in(slot), until));
+    }
+}
+
+/// A slice of that hart has ended. So does its turn, unless it goes on by itself: whoever it waits for may need the pages.
+pub(super) fn end_turn_if_due(guest: &Dispatcher, state: &mut VcpuState, exit: Exit) {
+    let Some(chunker) = state.chunker.as_mut().filter(|chunker| chunker.calls.has_turn()) else { return };
+    let misses_own = matches!(exit, Exit::Miss { page, .. } if chunker.calls.keeps(page));
+    if chunker.open.is_some() || misses_own || matches!(exit, Exit::Idle | Exit::Spin) {
+        chunker.calls.end_turn();
+        guest.memory(|memory| memory.end_turn(state.vcpu.id()));
     }
 }
 

@@ -241,7 +241,8 @@ impl Dispatcher {
         node.policy.grains.on_time(now, node.is_gathered());
         prefetch::keep_working_set(self, now);
         scouts::handle_time(self, now);
-        next.into_iter().chain(due_at).for_each(|time| node.cx.alarm.ring_by(time));
+        let next_turn = self.memory(|memory| memory.end_due_turns(now));
+        next.into_iter().chain(due_at).chain(next_turn).for_each(|time| node.cx.alarm.ring_by(time));
         due_at.is_some_and(|due| due <= now)
     }
 

@@ -3,13 +3,14 @@
 use spanvm_coherence::TlbId;
 use spanvm_cpu::{Delegation, Exit, Hart, Lookup, Swept, Want};
 use spanvm_memory::Frame;
-use spanvm_policy::{Advice, Conflicts, Cpu, Effort, Ending, HEADWAY_INSTRUCTIONS, Heuristic, History, Miss};
+use spanvm_policy::{Advice, Cpu, Effort, Ending, HEADWAY_INSTRUCTIONS, Heuristic, History, Miss};
 use spanvm_profile::Count;
 use spanvm_units::{Access, GuestTime, LineNumber, PageNumber, Words};
 
 use super::chunk::{Chunks, Pause};
-use super::{Dispatcher, Worked, Worker, lending, prefetch};
+use super::{Dispatcher, Worked, Worker, chunk_loop, lending, prefetch};
 use crate::backend::{Backend, Depth, GuestMemory, Lead, Run, Stop};
+use crate::chunker::Chunker;
 use crate::memory::{Requester, SliceLeases, TemporaryFrames, WantedLines};
 use crate::probe::Clues;
 use crate::scheduler::Rank;
@@ -76,6 +77,7 @@ impl Slice<'_> {
             Chunks { guest, slot, state: self.state }.release();
         }
         let (exit, cpu) = (stop.exit, self.state.cpu());
+        chunk_loop::end_turn_if_due(guest, self.state, exit);
         let (retired, ahead) =
             (cpu.retired.wrapping_sub(before.retired), stop.ahead.as_ref().map_or(0, |it| it.instructions));
         guest.node.count(Count::RunaheadInstructions, ahead);
@@ -167,7 +169,7 @@ impl Slice<'_> {
             time_slice,
             loans: loans.as_mut(),
             delegated_to: None,
-            conflicts: chunker.as_mut().map(|chunker| &mut chunker.conflicts),
+            chunker: chunker.as_deref_mut(),
             advice: None,
             awaits_scout: false,
             written_pages: 0,
@@ -283,7 +285,7 @@ impl Slice<'_> {
             policy.on_urgent_miss(page);
         }
         if let Some(chunker) = self.state.chunker.as_mut().filter(|_| !cpu.is_user) {
-            super::chunk_loop::handle_kernel_miss(&guest.node, chunker, page, access);
+            chunk_loop::handle_kernel_miss(&guest.node, chunker, page, access);
         }
         let claim = self.state.claim_for(access, guest.node.epoch);
         let must_wait = if self.state.is_delegated() {
@@ -311,7 +313,7 @@ struct SliceMemory<'a> {
     time_slice: &'a mut Option<PageNumber>,
     loans: Option<&'a mut Loans>,
     delegated_to: Option<PageNumber>,
-    conflicts: Option<&'a mut Conflicts>,
+    chunker: Option<&'a mut Chunker>,
     advice: Option<Advice>,
     awaits_scout: bool,
     written_pages: u32,
@@ -338,6 +340,11 @@ impl GuestMemory for SliceMemory<'_> {
         }
         let lookup = self.map_now(page, access, tlb);
         self.written_pages += u32::from(access == Access::Write && matches!(lookup, Lookup::Writable(_)));
+        if let (Lookup::Writable(_), Some(Chunker { calls, .. })) = (lookup, &mut self.chunker)
+            && calls.has_turn()
+        {
+            chunk_loop::handle_whole_write(guest, self.slot, calls, page);
+        }
         lookup
     }
 
@@ -381,12 +388,15 @@ impl GuestMemory for SliceMemory<'_> {
             let wait = if self.leases.lacks_credit { Advice::AwaitCredit } else { Advice::AwaitLease };
             return *self.advice.insert(if must_wait { wait } else { Advice::Retry });
         }
-        if let Some(conflicts) = &mut self.conflicts {
-            miss.line.take_if(|_| conflicts.falls_back(miss.cpu.retired));
-        }
         let (node, page) = (&self.guest.node, miss.page);
         if miss.access == Access::Write {
             node.rents_to_write(page);
+        }
+        if let Some(Chunker { conflicts, calls, .. }) = &mut self.chunker {
+            miss.line.take_if(|_| {
+                conflicts.falls_back(miss.cpu.retired)
+                    || calls.has_turn() && node.policy.is_far(page) && calls.handle_far_miss(node.host_time())
+            });
         }
         let mut situation = self.guest.situation();
         situation.is_gathered |= self.loans.as_ref().is_some_and(|loans| loans.outings.is_grounded());

@@ -26,6 +26,7 @@ mod redo;
 mod shard;
 #[cfg(test)]
 mod tests;
+mod turns;
 mod undo_budget;
 
 use std::sync::Arc;
@@ -76,6 +77,7 @@ pub(crate) struct Memory {
     /// How many epochs have committed in this view. A shard catches up before anything else is done with it.
     commits: AtomicUsize,
     swept_at: Mutex<Duration>,
+    kept: Mutex<Vec<turns::Kept>>,
 }
 
 /// What outlives a view.
@@ -175,6 +177,7 @@ impl Memory {
             shards_to_cross: 0.into(),
             commits: 0.into(),
             swept_at: Mutex::leaf(node.host_time()),
+            kept: Mutex::leaf(Vec::new()),
         }
     }
 
