@@ -167,7 +167,7 @@ impl Grains {
     /// The cache has given a page up for want of room, or for its own lines.
     pub fn on_loss(&self, page: PageNumber) {
         if self.state(page) == BOUGHT {
-            self.regions.end_quiet(page);
+            self.regions.handle_eviction(page);
         }
         self.set(page, LOST);
     }
@@ -343,6 +343,12 @@ impl Grains {
         fetches - std::mem::replace(&mut self.tallied_fetches, fetches)
     }
 
+    /// Some of them have their home here, so their pages would need no frames.
+    pub fn on_fetches_at_home(&self, lines: &[(LineNumber, Access)]) {
+        let sample = lines.iter().step_by(FINDS_PER_PAYMENT.into());
+        sample.for_each(|(line, _)| self.regions.handle_fetch_at_home(line.page()));
+    }
+
     /// About how many pages those have lately come from.
     pub fn rented_pages(&self) -> u64 {
         self.regions.used_pages().max(self.scatter.pages()) as u64
@@ -399,7 +405,7 @@ impl Grains {
 
     /// At a cut, the cache could have so many pages. If that is about enough for all quiet regions, they are copied.
     pub fn on_room(&mut self, pages: usize, switches: Switches) {
-        let do_fit = self.regions.only_read_pages() <= pages + pages / 4;
+        let do_fit = self.regions.only_read_pages_elsewhere() <= pages + pages / 4;
         self.copies_quiet_regions = do_fit && self.are_far() && switches.is_on(Heuristic::QuietCopies);
     }
 
@@ -436,6 +442,7 @@ impl Grains {
             return false;
         };
         if self.copies_quiet_regions && self.regions.is_quiet(page) {
+            self.regions.handle_copy(page);
             self.set(page, BOUGHT);
             return true;
         }

@@ -20,6 +20,12 @@ fn after_reading(room_pages: u32) -> Grains {
     policy.grains
 }
 
+/// Other nodes keep this one renting.
+fn pass_time(grains: &Grains, second: u64) {
+    grains.on_time(Duration::from_secs(second), false);
+    grains.renting.join();
+}
+
 fn is_copied_at_a_miss(grains: &Grains, page: u32) -> bool {
     grains.on_miss(LineNumber(u64::from(page) * PAGE_LINES as u64 + 5));
     grains.of(PageNumber(page)) == Grain::Page
@@ -80,4 +86,48 @@ fn buffer_among_a_tables_items_comes_whole_until_a_rival_wants_it() {
     assert_eq!([buffer, PageNumber(301)].map(|page| grains.of(page)), [Grain::Page, Grain::Line]);
     grains.on_rivals_recall(buffer);
     assert_eq!(grains.of(buffer), Grain::Line);
+}
+
+#[test]
+fn copied_region_outlasts_a_few_recalls_but_not_many() {
+    let grains = after_reading(TABLE_PAGES);
+    assert!((0..REGION_PAGES).all(|page| is_copied_at_a_miss(&grains, page)));
+    let recall = |pages| (0..pages).for_each(|page| grains.on_rivals_recall(PageNumber(page)));
+    for second in 2..6 {
+        recall(100);
+        assert!((0..100).all(|page| is_copied_at_a_miss(&grains, page)));
+        pass_time(&grains, second);
+    }
+    recall(300);
+    assert!(!is_copied_at_a_miss(&grains, 0));
+}
+
+#[test]
+fn table_that_is_seldom_written_is_copied() {
+    let is_copied = |reads_per_write: usize| {
+        let grains = after_reading(TABLE_PAGES);
+        (0..100).for_each(|_| grains.on_far_write(PageNumber(0)));
+        let reads =
+            Vec::from_iter((0..reads_per_write as u64).map(|line| (LineNumber(2 * line), Access::Read)));
+        for second in 2..22 {
+            grains.on_fetches(&[(LineNumber(0), Access::Write)]);
+            grains.on_fetches(&reads);
+            pass_time(&grains, second);
+        }
+        is_copied_at_a_miss(&grains, 300)
+    };
+    assert_eq!([64, 256].map(is_copied), [false, true]);
+}
+
+#[test]
+fn home_needs_no_room_for_its_own_table() {
+    let mut grains = after_reading(0);
+    assert!(!is_copied_at_a_miss(&grains, 700));
+    let lines = (0..TABLE_PAGES).map(|page| (LineNumber(u64::from(page) * PAGE_LINES as u64), Access::Read));
+    let lines = Vec::from_iter(lines);
+    grains.on_fetches(&lines);
+    grains.on_fetches_at_home(&lines);
+    pass_time(&grains, 2);
+    grains.on_room(0, Switches::default());
+    assert!(is_copied_at_a_miss(&grains, 701));
 }

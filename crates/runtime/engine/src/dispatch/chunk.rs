@@ -97,6 +97,7 @@ impl Chunks<'_> {
         node.count(Count::LineRequests, lines.len() as u64);
         node.count(if self.state.awaits_batch() { Count::BatchTrips } else { Count::LineTrips }, 1);
         node.policy.grains.on_fetches(lines);
+        batches.get(&node.id).inspect(|lines| node.policy.grains.on_fetches_at_home(lines));
         self.ask(|coordinator| coordinator.peek(node.epoch, batches));
     }
 
