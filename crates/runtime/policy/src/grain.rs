@@ -20,7 +20,7 @@ use spanvm_memory::sparse_table;
 use spanvm_units::{Access, GuestTime, LINE_BYTES, LineNumber, PAGE_BYTES, PageNumber};
 
 use crate::bounces::Bounces;
-use crate::regions::{Regions, adjust};
+use crate::regions::{REGION_PAGES, Regions, adjust};
 use crate::scatter::Scatter;
 use crate::splitting::Splits;
 use crate::{Heuristic, Renting, Switches, Tally, Users};
@@ -49,6 +49,8 @@ const BOUNCING: u8 = 4;
 const WHOLE: u8 = 5;
 const BOUGHT: u8 = 6;
 const OWN: u8 = 7;
+/// The page counts as a vCPU's own for as long as no others use its region.
+const HEAP: u8 = 8;
 const MOST_STRIKES: u8 = 6;
 /// A page that rivals have taken back so often is bought only by rent, or by its home's word.
 const STRUCK_OUT: u8 = 3;
@@ -197,6 +199,16 @@ impl Grains {
     /// A vCPU's program and its kernel take turns at a page, which is a buffer even if it lies among a table's items.
     pub fn on_buffer(&self, page: PageNumber) {
         self.set(page, OWN);
+    }
+
+    /// A vCPU that is [at home](crate::Whereabouts) has peeked at a page of this node's. Unless others use its region, all of that is its heap.
+    pub fn on_peek_at_home(&self, page: PageNumber) {
+        let may_own = |&page: &PageNumber| self.strikes(page) < STRUCK_OUT && !self.is_own(page);
+        if may_own(&page) && !self.users.is_shared(page) {
+            let first = page.0 - page.0 % REGION_PAGES as u32;
+            let region = (first..first + REGION_PAGES as u32).map(PageNumber);
+            region.filter(may_own).for_each(|page| self.set(page, HEAP));
+        }
     }
 
     /// A chunk has had a whole page for the sake of a store or two, among many such.
@@ -506,7 +518,11 @@ impl Grains {
     }
 
     fn state(&self, page: PageNumber) -> u8 {
-        entry(&self.states, page).map_or(UNKNOWN, |state| state.load(Relaxed))
+        match entry(&self.states, page).map_or(UNKNOWN, |state| state.load(Relaxed)) {
+            HEAP if self.users.is_shared(page) => LOST,
+            HEAP => OWN,
+            state => state,
+        }
     }
 
     fn set(&self, page: PageNumber, new: u8) {

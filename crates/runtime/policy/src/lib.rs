@@ -47,6 +47,7 @@ mod switches;
 mod time_slicing;
 mod timesheet;
 mod users;
+mod whereabouts;
 pub mod workers;
 mod working_set;
 mod write_predictor;
@@ -80,6 +81,7 @@ pub use steering::{Lesson, Offer, Placement, Steering, Tally, WINDOW_TICKS};
 pub use stride_prefetch::Streams;
 pub use switches::{Heuristic, Switches, UnknownHeuristic};
 pub use users::Users;
+pub use whereabouts::Whereabouts;
 pub use working_set::{Hint, RecentWrites, WORKING_SET_PAGES_PER_SHARD, WorkingSet, WorkingSetAdvice};
 pub use write_share::WriteShare;
 

@@ -71,6 +71,11 @@ impl Users {
         pages.filter(|&page| self.note(page, user, serial, worth).unwrap_or(false)).collect()
     }
 
+    /// Whether vCPUs have lately taken turns with the pages of a page's region.
+    pub fn is_shared(&self, page: PageNumber) -> bool {
+        self.turns.get(page.index() / REGION_PAGES).is_none_or(|turns| turns.load(Relaxed) >= SHARED_TURNS)
+    }
+
     /// Says whether the page has become the user's own.
     fn note(&self, page: PageNumber, user: u32, serial: u32, worth: u32) -> Option<bool> {
         let (entry, turns) =

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use spanvm_policy::{Grain, Grains, LineUse, Policy, Switches, Tally};
-use spanvm_units::{Access, LineNumber, PAGE_LINES, PageNumber};
+use spanvm_policy::{Grain, Grains, LineUse, Policy, Switches, Tally, Whereabouts};
+use spanvm_units::{Access, LineNumber, PAGE_LINES, PageNumber, VcpuId};
 
 const REGION_PAGES: u32 = 512;
 const TABLE_PAGES: u32 = 8 * REGION_PAGES;
@@ -130,4 +130,34 @@ fn home_needs_no_room_for_its_own_table() {
     pass_time(&grains, 2);
     grains.on_room(0, Switches::default());
     assert!(is_copied_at_a_miss(&grains, 701));
+}
+
+#[test]
+fn thread_is_at_home_only_while_few_of_its_lines_are_remote() {
+    let is_at_home = |remote_lines| {
+        let mut whereabouts = Whereabouts::default();
+        (0..100).for_each(|_| whereabouts.handle_peek(20, remote_lines));
+        whereabouts.is_at_home()
+    };
+    assert_eq!([0, 3, 6, 180].map(is_at_home), [true, true, false, false]);
+}
+
+#[test]
+fn thread_at_home_gets_a_whole_region_but_for_what_others_use() {
+    let grains = after_reading(0);
+    let (hot, shared) = (PageNumber(9), PageNumber(REGION_PAGES));
+    for _ in 0..3 {
+        grains.on_peek_at_home(PageNumber(3));
+        grains.on_rivals_recall(hot);
+        grains.on_scattered_write(PageNumber(3));
+    }
+    grains.on_peek_at_home(shared);
+    assert_eq!(grains.of(shared), Grain::Page);
+    (0..10).for_each(|vcpu| {
+        _ = grains.users.handle_request(VcpuId(vcpu), 0, [shared.lines().next().unwrap()].into_iter())
+    });
+    assert_eq!(grains.of(shared), Grain::Line);
+    [PageNumber(3), shared].into_iter().for_each(|page| grains.on_peek_at_home(page));
+    let pages = [PageNumber(3), PageNumber(REGION_PAGES - 1), hot, shared];
+    assert_eq!(pages.map(|page| grains.of(page)), [Grain::Page, Grain::Page, Grain::Line, Grain::Line]);
 }

@@ -20,7 +20,7 @@ use std::time::Duration;
 use spanvm_chunks::Coordinator;
 use spanvm_cpu::{Hart, Links, Planner, Runahead, RunaheadOptions};
 use spanvm_memory::{Frame, PageBytes};
-use spanvm_policy::{Calls, Conflicts, LineStreams};
+use spanvm_policy::{Calls, Conflicts, LineStreams, Whereabouts};
 use spanvm_units::{Access, LINE_BYTES, LineNumber, PageNumber};
 
 pub(crate) use self::peeked::Peeked;
@@ -41,6 +41,7 @@ pub(crate) struct Chunker {
     pub streams: LineStreams,
     pub conflicts: Conflicts,
     pub calls: Calls,
+    pub whereabouts: Whereabouts,
     pub open: Option<Chunk>,
     pub coordinator: Coordinator,
     /// When the holds that it keeps should end.
@@ -154,6 +155,7 @@ impl Chunker {
             runahead,
             conflicts,
             calls: Calls::default(),
+            whereabouts: Whereabouts::default(),
             open,
             coordinator: Coordinator::default(),
             holds_until: Duration::ZERO,

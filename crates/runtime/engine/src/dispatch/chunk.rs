@@ -97,8 +97,14 @@ impl Chunks<'_> {
         node.count(Count::LineRequests, lines.len() as u64);
         node.count(if self.state.awaits_batch() { Count::BatchTrips } else { Count::LineTrips }, 1);
         node.policy.grains.on_fetches(lines);
-        batches.get(&node.id).inspect(|lines| node.policy.grains.on_fetches_at_home(lines));
+        let own = batches.get(&node.id).map_or(&[][..], Vec::as_slice);
+        node.policy.grains.on_fetches_at_home(own);
+        let whereabouts = &mut self.chunker().whereabouts;
+        whereabouts.handle_peek(own.len(), lines.len() - own.len());
+        let heap = own.last().filter(|_| whereabouts.is_at_home()).map(|(line, _)| line.page());
         self.ask(|coordinator| coordinator.peek(node.epoch, batches));
+        // Only now, since the peek takes its pages from this node as from any other.
+        heap.inspect(|&page| node.policy.grains.on_peek_at_home(page));
     }
 
     /// Says whether the chunk has ended in a spin already, as it has if it has used no far line.

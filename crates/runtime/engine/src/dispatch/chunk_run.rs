@@ -48,6 +48,7 @@ struct Run<'a> {
     planner: &'a mut Planner,
     links: &'a mut Links,
     conflicts: &'a mut Conflicts,
+    is_at_home: bool,
     end_of_trail: &'a mut Option<LineNumber>,
     executor: Executor<'a>,
     tlb: &'a mut Tlb,
@@ -73,6 +74,7 @@ struct ChunkBus<'a> {
 /// Runs for at most a slice, and counts the instructions.
 pub(super) fn run(&mut Chunks { guest, slot, ref mut state }: &mut Chunks, instructions: &mut u64) -> Need {
     let VcpuState { vcpu, context, history, chunker, .. } = state;
+    let is_at_home = chunker.as_ref().is_some_and(|chunker| chunker.whereabouts.is_at_home());
     let Chunker { lines, undo, streams, runahead, planner, links, conflicts, end_of_trail, open, .. } =
         chunker.as_deref_mut().expect("it has chunks");
     let chunk = open.as_mut().expect("a chunk is open");
@@ -94,7 +96,8 @@ pub(super) fn run(&mut Chunks { guest, slot, ref mut state }: &mut Chunks, instr
             bought,
             followed_loads,
         };
-        let mut run = Run { chunk, runahead, planner, links, conflicts, end_of_trail, executor, tlb, bus };
+        let mut run =
+            Run { chunk, runahead, planner, links, conflicts, is_at_home, end_of_trail, executor, tlb, bus };
         let mut need = run.go_on();
         if let Need::Lines(lines) | Need::Trail(lines) = &mut need {
             run.links.handle_round_trip();

@@ -113,6 +113,7 @@ impl Run<'_> {
     pub(super) fn rent_scattered_pages(&mut self) {
         let (undo, grains) = (&self.bus.undo, &self.bus.guest.node.policy.grains);
         if undo.is_full()
+            && !self.is_at_home
             && self.chunk.instructions() < SCATTERED_PAGE_INSTRUCTIONS * undo.pages().len() as u64
         {
             undo.barely_changed_pages(HOT_PAGES).for_each(|page| grains.on_scattered_write(page));
