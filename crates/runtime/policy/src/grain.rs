@@ -51,6 +51,10 @@ const BOUGHT: u8 = 6;
 const OWN: u8 = 7;
 /// The page counts as a vCPU's own for as long as no others use its region.
 const HEAP: u8 = 8;
+/// A table that one thread uses is worth having whole if the cache has so much room for each page that is rented. The count of
+/// those lags by a second, in which a scan of a large table would flush a small cache.
+const ROOM_PER_RENTED_PAGE: usize = 3;
+const LEAST_ROOMY_PAGES: usize = 32_768;
 const MOST_STRIKES: u8 = 6;
 /// A page that rivals have taken back so often is bought only by rent, or by its home's word.
 const STRUCK_OUT: u8 = 3;
@@ -122,6 +126,8 @@ pub struct Grains {
     /// Whether any vCPU is known to have run a program.
     pub(crate) has_programs: AtomicBool,
     copies_quiet_regions: bool,
+    /// Whether the cache could hold several times the pages that are rented.
+    is_roomy: bool,
     window_fetches: u64,
     fetches: Fetches,
     tallied_fetches: u64,
@@ -154,6 +160,7 @@ impl Grains {
             is_gathered: false,
             has_programs: false.into(),
             copies_quiet_regions: false,
+            is_roomy: false,
             regions: Regions::new(if usage.are_in_chunks() { ram_pages } else { 0 }),
             scatter: Scatter::new(cache_pages, if usage.are_in_chunks() { count } else { 0 }),
             bounces: Bounces::default(),
@@ -190,7 +197,7 @@ impl Grains {
 
     /// A page's home has seen one of this node's vCPUs use it, and no other.
     pub fn on_own(&self, page: PageNumber) {
-        if !self.regions.is_table(page) {
+        if self.is_roomy || !self.regions.is_table(page) {
             self.regions.handle_own(page);
             self.set(page, OWN);
         }
@@ -213,8 +220,10 @@ impl Grains {
 
     /// A chunk has had a whole page for the sake of a store or two, among many such.
     pub fn on_scattered_write(&self, page: PageNumber) {
-        self.regions.handle_item(page);
-        self.set(page, LOST);
+        if !self.is_roomy {
+            self.regions.handle_item(page);
+            self.set(page, LOST);
+        }
     }
 
     /// A vCPU keeps a page for a [turn](crate::Calls). The chunks of its neighbours wait for that at the home, as all others do.
@@ -418,6 +427,8 @@ impl Grains {
     /// At a cut, the cache could have so many pages. If that is about enough for all quiet regions, they are copied.
     pub fn on_room(&mut self, pages: usize, switches: Switches) {
         let do_fit = self.regions.only_read_pages_elsewhere() <= pages + pages / 4;
+        self.is_roomy =
+            ROOM_PER_RENTED_PAGE * self.regions.used_pages() < pages && pages >= LEAST_ROOMY_PAGES;
         self.copies_quiet_regions = do_fit && self.are_far() && switches.is_on(Heuristic::QuietCopies);
     }
 

@@ -161,3 +161,14 @@ fn thread_at_home_gets_a_whole_region_but_for_what_others_use() {
     let pages = [PageNumber(3), PageNumber(REGION_PAGES - 1), hot, shared];
     assert_eq!(pages.map(|page| grains.of(page)), [Grain::Page, Grain::Page, Grain::Line, Grain::Line]);
 }
+
+#[test]
+fn table_that_one_thread_uses_comes_whole_only_where_there_is_room() {
+    let grain = |room_pages| {
+        let (grains, page) = (after_reading(room_pages), PageNumber(TABLE_PAGES));
+        grains.on_items(page.lines());
+        grains.on_own(page);
+        grains.of(page)
+    };
+    assert_eq!([2 * TABLE_PAGES, 10 * TABLE_PAGES].map(grain), [Grain::Line, Grain::Page]);
+}
