@@ -33,3 +33,5 @@ One run of abyss on *E. coli*, tight, on ten nodes of three cores that ran nothi
 
 A table that one node may hold was left to steering's trials, and those are far shorter than the ten seconds that copying takes. But a table that is only read, and fits one node, fits every node.
 So `FarSteering` now keeps the vCPUs spread on it. **That came after this run, and has not been timed.**
+
+[A later look](heaps-and-turns.md) found the filter copied in the benchmark's shape, and let copies outlast a few writes.
