@@ -34,7 +34,7 @@ pub const VIRTIO_SLOTS: usize = 8;
 /// The distance between virtio-mmio slots.
 pub const VIRTIO_SLOT_BYTES: u64 = 0x1000;
 /// The slots that the other devices leave.
-pub const MAX_DISKS: usize = VIRTIO_SLOTS - 5;
+pub const MAX_DISKS: usize = VIRTIO_SLOTS - 4;
 /// The distance between IMSIC files.
 pub const IMSIC_FILE_BYTES: u64 = 0x1000;
 /// The highest vector that an IMSIC file takes.

@@ -116,7 +116,7 @@ fn each_refusal_is_one_line_that_says_what_to_do() {
         (with(Config { ram_bytes: 0, ..config(1) }), "--memory"),
         (with(Config { ram_bytes: RAM_BYTES + 1, ..config(1) }), "--memory"),
         (with(Config { ram_bytes: u64::MAX << 12, ..config(1) }), "--memory"),
-        (with(Config { disks: vec![config(1).disks[0].clone(); 4], ..config(1) }), "at most 3"),
+        (with(Config { disks: vec![config(1).disks[0].clone(); 5], ..config(1) }), "at most 4"),
         (prepare(&image(0), None, &"x".repeat(1024), &config(1), &[]), "shorten --append"),
         (prepare(&image(0), None, "a\0b", &config(1), &[]), "out of --append"),
     ] {
