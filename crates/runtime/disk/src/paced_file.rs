@@ -28,7 +28,6 @@ use crate::sparse::{self, CHUNK_BYTES};
 const PIECE_BYTES: u64 = 256 << 10;
 /// Pieces go to the disk in batches, which double up to this size while each takes less than `BRISK`.
 const MAX_BATCH_PIECES: usize = 128;
-const SMALLEST_BATCH: usize = 2;
 const BRISK: Duration = Duration::from_millis(250);
 const GROWTH_BYTES: u64 = 64 << 10;
 pub(crate) const BEGIN_WRITE_BACK: u32 = libc::SYNC_FILE_RANGE_WRITE;
@@ -44,8 +43,6 @@ pub(crate) struct PacedFile {
     bytes: u64,
     pulse: Pulse,
     is_synced: bool,
-    /// The size of the next batch.
-    batch_pieces: usize,
     /// The pieces that have been written since the last sync.
     written: BTreeSet<u64>,
     sync_failure: Option<String>,
@@ -97,7 +94,7 @@ impl PacedFile {
         let (file, bytes) = open().map_err(at(&path))?;
         let (written, sync_failure, must_rewrite) = Default::default();
         let kept = (access == Access::Write).then(Vec::new);
-        Ok(Self { path, file, bytes, pulse, is_synced: !is_new, batch_pieces: SMALLEST_BATCH, written, sync_failure, kept, must_rewrite })
+        Ok(Self { path, file, bytes, pulse, is_synced: !is_new, written, sync_failure, kept, must_rewrite })
     }
 
     /// From now on, each write stays in memory until it is synced, as in a file that is opened with [`Access::Write`].
@@ -278,15 +275,16 @@ impl PacedFile {
     }
 
     /// Leaves the last few pieces to the sync, so that a small flush is one call.
-    fn write_back(&mut self, mut pieces: &[u64]) -> io::Result<()> {
+    fn write_back(&self, mut pieces: &[u64]) -> io::Result<()> {
+        const SMALLEST_BATCH: usize = 2;
+        let mut size = SMALLEST_BATCH;
         while pieces.len() > SMALLEST_BATCH {
-            let size = self.batch_pieces;
             let (batch, began) = (&pieces[..size.min(pieces.len())], Instant::now());
             for flags in [BEGIN_WRITE_BACK, AWAIT_WRITE_BACK] {
                 batch.iter().try_for_each(|&piece| self.sync_piece(piece, flags))?;
             }
             pieces = &pieces[batch.len()..];
-            self.batch_pieces = if began.elapsed() < BRISK { size.max(batch.len() * 2) } else { size / 2 }
+            size = if began.elapsed() < BRISK { size * 2 } else { size / 2 }
                 .clamp(SMALLEST_BATCH, MAX_BATCH_PIECES);
         }
         Ok(())

@@ -366,15 +366,11 @@ impl State {
     /// The running epoch has output, up to `mark`. Says how soon it should end for that.
     fn how_awaited(&mut self, node: &LocalNode, mark: &Mark) -> Awaited {
         let (is_blocked, now) = (self.board.is_stream_blocked_on_commit(&self.released), node.now());
-        let flow = self.board.flow_since(&self.at_cut);
         if node.policy.uses(Heuristic::DirtyLimit) {
-            if flow == Flow::Stream {
-                self.pressure.on_stream(now);
-            }
             let is_waiting = is_blocked || mark.disk_requests != self.at_cut.disk_requests;
             self.pressure.on_output(node.epoch, is_waiting, mark.output.iter().sum(), now);
         }
-        match (flow, self.pressure.is_pressing(now)) {
+        match (self.board.flow_since(&self.at_cut), self.pressure.is_pressing(now)) {
             _ if is_blocked => Awaited::Pressingly,
             (Flow::Due, _) | (Flow::Trickle, true) => Awaited::Pressingly,
             (Flow::Stream, _) => Awaited::InStream,

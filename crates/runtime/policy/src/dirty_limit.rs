@@ -14,8 +14,6 @@ use crate::Tally;
 const MILLISECOND: u64 = GuestTime::TICKS_PER_SECOND / 1000;
 /// Waits form a chain if each begins so soon after the last one's commit.
 const LONGEST_GAP_TICKS: u64 = 50 * MILLISECOND;
-/// A fast stream also waits for its disk or its reader. One long epoch would leave it slow, and the limit off, for seconds.
-const LONGEST_STREAM_GAP_TICKS: u64 = 300 * MILLISECOND;
 /// A shorter chain is over before a limit could help it.
 const PRESSING_WAITS: u32 = 3;
 /// Streams that flow this fast would be full again at once, if epochs grew long.
@@ -37,8 +35,6 @@ pub struct Pressure {
     ended_at: GuestTime,
     /// How much the streams had been given when it began.
     streamed_bytes: u64,
-    /// Until when a fast stream keeps the output pressing.
-    streams_until: GuestTime,
 }
 
 /// What a vCPU's programs have written in the running epoch.
@@ -59,11 +55,6 @@ impl Pressure {
         }
     }
 
-    /// The running epoch has a part of a fast stream.
-    pub fn on_stream(&mut self, now: GuestTime) {
-        self.streams_until = GuestTime(now.0 + LONGEST_STREAM_GAP_TICKS);
-    }
-
     /// An epoch has committed.
     pub fn on_commit(&mut self, epoch: Epoch, now: GuestTime) {
         if self.awaited.take_if(|awaited| *awaited <= epoch).is_some() {
@@ -73,7 +64,7 @@ impl Pressure {
 
     /// Whether commits are what holds the output up.
     pub fn is_pressing(&self, now: GuestTime) -> bool {
-        self.waits >= PRESSING_WAITS && self.is_in_chain(now) || now < self.streams_until
+        self.waits >= PRESSING_WAITS && self.is_in_chain(now)
     }
 
     fn is_in_chain(&self, now: GuestTime) -> bool {
