@@ -162,6 +162,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 |---|---|
 | [resumable-dma](resumable-dma.md) | Devices that can stop at any access. |
 | [disk-completion](disk-completion.md) | When the guest sees a write complete. |
+| [data-in-and-out](data-in-and-out.md) | Sending disk data to the backups once, event indices, direct I/O, and the pace of a stream. |
 | [disk-replication](disk-replication.md) | Replicas, failing disks, and recovery. |
 | [replica-checksums](replica-checksums.md) | Noticing damage, and telling a current replica from a backup. |
 | [hung-disks](hung-disks.md) | Telling a hung disk from a slow one, and what became of its replica. |
