@@ -72,4 +72,5 @@ The changes were timed in those two groups only. 2,000 files of 4 KB took about 
 - **`--in`** still takes each byte through guest memory, a home, a parity and the backups. The primary's disk thread then runs half of the time and syncs for a sixth, so it would be next, at about 250 MiB/s.
 - **A busy guest is spread or grouped** for its busy threads, up to six times a second. The stream's pipe and the port's buffers then cross nodes, and the kernel waits for pages three times as long as it runs.
   Commits take 5 to 15 ms meanwhile, so they are not the cause. The vCPUs that do the I/O would have to stay with the devices.
+- **Stdout became slower on ten nodes of one core,** in all three runs, although it doubled on four of two. I did not find why.
 - **Each small result is synced by itself.**
