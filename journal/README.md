@@ -68,6 +68,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [remote-runahead](remote-runahead.md) | Finding a gathered thread's lines on the other nodes' cores. |
 | [chunks](chunks.md) | Shared tables on every node's cores, by chunks that commit by value. |
 | [assemblers-on-chunks](assemblers-on-chunks.md) | What made chunks twice as fast, and why they stay off. |
+| [ordinary-programs](ordinary-programs.md) | Pages that bounce, glibc's heaps and a spread kernel under bwa, xz and a build. |
 | [near-or-far](near-or-far.md) | The home's word on whose a page is, going far early, and steering by counts. |
 | [homes-that-scale](homes-that-scale.md) | Holds by line, far memory in parts, and two rules that gained nothing. |
 | [chunks-by-default](chunks-by-default.md) | What steering needed before chunks could be the default, and why memory is not interleaved. |

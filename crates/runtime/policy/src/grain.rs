@@ -23,7 +23,7 @@ use crate::bounces::Bounces;
 use crate::regions::{REGION_PAGES, Regions, adjust};
 use crate::scatter::Scatter;
 use crate::splitting::Splits;
-use crate::{Heuristic, Renting, Switches, Tally, Users};
+use crate::{Heuristic, Load, Renting, Switches, Tally, Users};
 
 /// The price of a page, in lines.
 const PRICE: u16 = 12;
@@ -243,7 +243,7 @@ impl Grains {
 
     /// A page has come whole, whatever the advice was.
     pub fn on_grant(&self, page: PageNumber) {
-        let stays_far = self.are_far() && self.state(page) == CONTESTED || self.bounces(page);
+        let stays_far = self.are_far() && self.state(page) == CONTESTED || self.state(page) == BOUNCING;
         if self.state(page) < BOUGHT && !stays_far {
             self.set(page, WHOLE);
         }
@@ -402,9 +402,9 @@ impl Grains {
     }
 
     /// All nodes' tally of an epoch is known. Spread nodes rent together.
-    pub(crate) fn on_tally(&self, tally: &Tally) {
+    pub(crate) fn on_tally(&self, tally: &Tally, load: Load) {
         let are_spread = !self.is_gathered && self.may_use_chunks();
-        if are_spread && !self.renting.ends_as_sparse(tally) && tally.is_busy_with_lines {
+        if are_spread && !self.renting.ends_as_sparse(tally, load) && tally.is_busy_with_lines {
             self.renting.join();
         }
     }

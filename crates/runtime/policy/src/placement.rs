@@ -10,7 +10,7 @@ use spanvm_units::{GuestTime, NodeId, View};
 use crate::lending::KernelStalls;
 use crate::{
     Activity, Arrangement, BootSteering, Course, FarSteering, FillSteering, Fills, Grouping, Heuristic,
-    Lending, Offer, Placement, Steering, Switches, Tally, WINDOW_TICKS,
+    Lending, Load, Offer, Placement, Steering, Switches, Tally, WINDOW_TICKS,
 };
 
 /// With more, even a trial of gathering takes seconds to give each vCPU a few slices.
@@ -58,6 +58,7 @@ struct Tallies {
     staging: Report,
     /// All nodes', of the last epoch for which all have come.
     last: Tally,
+    load: Load,
     steering: Steering,
     boot: BootSteering,
     far: FarSteering,
@@ -179,7 +180,7 @@ impl Placer {
         let was_spread = tallies.next.or(tallies.lender).is_none();
         let tally =
             tallies.stalls.handle_tally(Tally { offer, devices_offer, ..tally }, was_spread, self.since);
-        tallies.last = tally;
+        (tallies.last, tallies.load) = (tally, Load::of(&activities, tally.elapsed));
         if ended_with_move {
             return tally;
         }
@@ -238,6 +239,11 @@ impl Placer {
     /// Whether a program's threads fill new memory.
     pub fn has_fill(&self) -> bool {
         self.tallies.lock().fill.is_under_way()
+    }
+
+    /// What kept the vCPUs busy in that epoch.
+    pub(crate) fn load(&self) -> Load {
+        self.tallies.lock().load
     }
 
     /// Whether the vCPUs are to be spread because their booting kernel fills memory.

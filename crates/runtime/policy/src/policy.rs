@@ -23,13 +23,18 @@ use crate::time_slicing::{HotPages, WriteStreak};
 use crate::timesheet::{Between, Timesheet};
 use crate::write_predictor::{RecentLoads, WritePredictor};
 use crate::{
-    Account, Arrangement, Cpu, Ending, Grain, Grains, Guess, Heuristic, Lending, LineUse, Offer, Outings,
-    PinHold, Placer, Quantum, RecoveryGrace, SliceAdvice, Streams, Switches, Tally, TimerHold, WorkingSet,
-    WriteShare,
+    Account, Arrangement, Cpu, Ending, Grain, Grains, Guess, Heuristic, Lending, LineUse, Load, Offer,
+    Outings, PinHold, Placer, Quantum, RecoveryGrace, SliceAdvice, Streams, Switches, Tally, TimerHold,
+    WorkingSet, WriteShare,
 };
 
 /// An instruction may need two lines, and only one is kept for it. So one that has missed so often asks for pages.
 const MOST_LINE_MISSES: u8 = 3;
+/// A thread that misses one page again and again must run so many between, for a vote to cost less than a time slice.
+const LEAST_INSTRUCTIONS_PER_LONE_BOUNCE: u64 = 50_000;
+/// Threads that take an array's items in turn all write its pages, one after another. A wider window would only take them from each other.
+const WIDEST_SHARED_WINDOW: u32 = 6;
+const BOUNCE_MEMORY_INSTRUCTIONS: u64 = 1_000_000;
 const MOST_SWEEPERS: u64 = 2;
 /// What a wait for a line costs, in instructions: only its messages if other vCPUs have work for the core, or else all of its time.
 const BUSY_MISS_INSTRUCTIONS: u64 = 40_000;
@@ -72,6 +77,8 @@ pub struct Policy {
     is_filling: AtomicBool,
     /// Whether programs use a table that [outgrows](Tally::outgrows_one_node) every node.
     is_outgrown: AtomicBool,
+    /// Whether no program ran on several vCPUs at once in the last epoch.
+    lacks_threads: AtomicBool,
     devices_share: Mutex<WriteShare>,
 }
 
@@ -82,6 +89,10 @@ pub struct History {
     pub quantum: Quantum,
     recent_loads: RecentLoads,
     streams: Streams,
+    /// Whether it is in a chunk for the sake of a page that [bounces](crate::bounces). Its streams then go through contested pages too.
+    shares_streams: bool,
+    /// The count of retired instructions until which it counts as fighting for such a page.
+    bounces_until: u64,
     streamed_in: Epoch,
     filler: Filler,
     write_streak: WriteStreak,
@@ -213,7 +224,9 @@ impl Policy {
         if needs_lines && self.grains.is_gathered && self.working_set.is_link_slow() {
             self.grains.renting.join();
         }
-        self.grains.on_tally(tally);
+        let load = self.placer.load();
+        self.lacks_threads.store(load != Load::Threads, Relaxed);
+        self.grains.on_tally(tally, load);
     }
 
     /// Whether any vCPU is known to have run a program.
@@ -264,7 +277,7 @@ impl Policy {
     ) -> SliceAdvice {
         history.is_kernel_first = is_gathered && self.uses(Heuristic::KernelFirst);
         history.timesheet.vote(cpu.space);
-        history.timesheet.is_in_kernel = !cpu.is_user;
+        (history.timesheet.is_in_kernel, history.shares_streams) = (!cpu.is_user, false);
         history.is_in_high_kernel = cpu.pc.cast_signed() < 0;
         let contested_ticks = history.timesheet.begin_slice(now);
         let holds_timer = contested_ticks > 0 && !cpu.is_user && self.uses(Heuristic::TimerHold);
@@ -295,6 +308,9 @@ impl Policy {
 
     /// A vCPU's open chunk is about to run.
     pub fn on_chunk_slice(&self, history: &mut History, cpu: Cpu, now: GuestTime) {
+        history.shares_streams = !self.grains.are_far();
+        history.bounces_until =
+            if history.shares_streams { cpu.retired + BOUNCE_MEMORY_INSTRUCTIONS } else { 0 };
         history.timesheet.vote(cpu.space);
         history.timesheet.begin_slice(now);
     }
@@ -454,9 +470,17 @@ impl Policy {
     /// A program lacks a page of data, in a chunk or not.
     pub fn on_program_miss(&self, history: &mut History, page: PageNumber, cpu: Cpu, situation: Situation) {
         let (last_page, retired) = std::mem::replace(&mut history.program_miss, (page, cpu.retired));
-        // A buffer that is handed over is best had whole. A page that is all that a thread misses is time-sliced.
-        let was_taken = self.grains.was_taken(page) && page.0.abs_diff(last_page.0) > 1;
-        self.grains.on_page_miss(page, cpu.retired.saturating_sub(retired), was_taken, self.has_lines(cpu));
+        let instructions = cpu.retired.saturating_sub(retired);
+        // A buffer that is handed over is best had whole. A page that is all that a thread uses is time-sliced.
+        let counts = match page.0.abs_diff(last_page.0) {
+            0 => instructions >= LEAST_INSTRUCTIONS_PER_LONE_BOUNCE && !self.hot_pages.has(page),
+            distance => distance > 1,
+        };
+        let was_taken = counts && self.grains.was_taken(page);
+        // Threads that fight for a table's locks share the table too, though they have yet to come to any of its pages twice.
+        let is_shared =
+            (was_taken || counts && cpu.retired < history.bounces_until) && !self.lacks_threads.load(Relaxed);
+        self.grains.on_page_miss(page, instructions, is_shared, self.has_lines(cpu));
         if was_taken && !history.was_spinning && self.uses(Heuristic::Bounces) {
             self.grains.on_bounce(page, situation.now);
         }
@@ -584,7 +608,8 @@ impl Policy {
     pub fn on_wait(&self, history: &mut History, (page, access): Guess, epoch: Epoch) -> Option<Lookahead> {
         let was_foreseen = self.requested.has(page, access, epoch);
         self.requested.add(page, access, epoch);
-        if !self.is_contested(page) && self.follows_stride(history, page, access) {
+        if (history.shares_streams || !self.is_contested(page)) && self.follows_stride(history, page, access)
+        {
             return Some(Lookahead::Stride);
         }
         (!was_foreseen && self.uses(Heuristic::Runahead)).then_some(Lookahead::Runahead)
@@ -603,7 +628,8 @@ impl Policy {
     ) {
         let situation =
             Situation { vcpus: self.streamers.count(&mut history.streamed_in, situation.epoch), ..situation };
-        history.streams.extend(|access| Streams::widest_window(access, situation), prefetch);
+        let most = if history.shares_streams { WIDEST_SHARED_WINDOW } else { u32::MAX };
+        history.streams.extend(|access| Streams::widest_window(access, situation).min(most), prefetch);
     }
 
     /// A page is requested ahead of need.
@@ -669,6 +695,11 @@ impl History {
     /// Whether it has been told to rest since it last wrote a page.
     pub fn has_rested(&self) -> bool {
         self.dirtying.has_rested()
+    }
+
+    /// Whether its streams should request pages that are contested, unless those are far.
+    pub fn shares_streams(&self) -> bool {
+        self.shares_streams
     }
 
     /// Whether its last slice ended in a spin.

@@ -12,7 +12,7 @@ use rustc_hash::FxHashSet;
 use spanvm_sync::Mutex;
 use spanvm_units::{Access, GuestTime, LineNumber, PageNumber};
 
-use crate::Tally;
+use crate::{Load, Tally};
 
 /// A cache thrashes if vCPUs run fewer instructions than this between such waits, over a *round* of half as many waits as it
 /// has pages, up to a limit. No one stretch counts for more than a few times that.
@@ -28,7 +28,7 @@ const RELAPSE: Duration = Duration::from_secs(8);
 /// Renting ends if a look finds fewer fetches than this since the last.
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 const LEAST_FETCHES: u64 = 256;
-/// Use is *sparse* if the guest runs so many instructions for each line, for so long, and half of the cache would hold their pages.
+/// Use is *sparse* if the guest runs so many instructions for each line, or only separate processes, for so long, and half of the cache would hold their pages.
 const SPARSE_INSTRUCTIONS_PER_LINE: u64 = 8_000;
 const SPARSE_TICKS: u64 = GuestTime::TICKS_PER_SECOND / 4;
 /// With so many, the node is *busy*.
@@ -155,10 +155,11 @@ impl Renting {
     }
 
     /// Takes all nodes' tally of an epoch in which the vCPUs were spread. Says whether that has ended renting.
-    pub(crate) fn ends_as_sparse(&self, tally: &Tally) -> bool {
+    pub(crate) fn ends_as_sparse(&self, tally: &Tally, load: Load) -> bool {
         let evidence = &mut *self.evidence.lock();
         let is_sparse = tally.relies_on_lines
-            && tally.instructions / SPARSE_INSTRUCTIONS_PER_LINE > tally.fetched_lines
+            && (tally.instructions / SPARSE_INSTRUCTIONS_PER_LINE > tally.fetched_lines
+                || load == Load::Processes)
             && tally.rented_pages < u64::from(self.cache_pages) / 2;
         evidence.sparse_ticks =
             if is_sparse { evidence.sparse_ticks.saturating_add(tally.elapsed) } else { 0 };

@@ -5,7 +5,8 @@
 //! whenever it looks promising, and kept if the guest then gets through more instructions.
 //!
 //! A trial that fails is not repeated for a long while, unless earlier spreading has saved enough time to pay for it. So a program
-//! whose phases differ is followed closely, and one that never gains is seldom disturbed.
+//! whose phases differ is followed closely, and one that never gains is seldom disturbed. Where a move is *cheap*, the stay is a third of
+//! the time since spreading last won, so the end of a fight is seen late by no more than a third of its length.
 //!
 //! [`FarSteering`](crate::FarSteering) takes over while programs run chunks.
 //!
@@ -42,6 +43,9 @@ const LONGEST_STAY: u64 = 60_000 * MILLISECOND;
 const STAY_WITH_SAVINGS: u64 = 400 * MILLISECOND;
 const SAVINGS_PER_TRIAL: u64 = 4;
 const MOST_SAVINGS: u64 = 8000 * MILLISECOND;
+/// A move is cheap on quick links, if the gathered node has so much room, and holds whole pages with no hub.
+const ROOM_FOR_CHEAP_MOVES_PAGES: u64 = 1 << 16;
+const FIGHT_PER_STAY: u64 = 3;
 /// A new view has cold caches, so a trial would say little for this long.
 const STAY_IN_NEW_VIEW: u64 = 6000 * MILLISECOND;
 /// Nor does it while parity is being made. The planned view that often follows comes within this time.
@@ -186,6 +190,8 @@ pub struct Steering {
     stay_after_stall: u64,
     /// How much longer the guest would have taken gathered, less what has been risked since.
     savings: u64,
+    /// When gathering first won, unless spreading has won or a long lull has come since.
+    fight_began: Option<u64>,
     /// How the last trial ended.
     winner: Option<Winner>,
 }
@@ -281,6 +287,16 @@ impl Tally {
     pub(crate) fn best_offer(&self) -> Option<Offer> {
         let is_good_enough = |offer: &Offer| self.offer.is_some_and(|best| offer.cores >= best.cores);
         self.devices_offer.filter(|_| self.is_link_slow).filter(is_good_enough).or(self.offer)
+    }
+
+    fn are_moves_cheap(&self) -> bool {
+        self.offer.is_some_and(|offer| offer.room_pages >= ROOM_FOR_CHEAP_MOVES_PAGES)
+            && self.has_booted
+            && !(self.has_hub
+                || self.is_link_slow
+                || self.is_host_loaded
+                || self.is_repairing
+                || self.outgrows_one_node())
     }
 
     fn speed(&self) -> u64 {
@@ -478,6 +494,7 @@ impl Steering {
         self.lull = if window.lacks_cores() { 0 } else { self.lull.saturating_add(window.elapsed) };
         if let Some(winner) = self.winner.as_mut().filter(|_| self.lull >= LONG_LULL) {
             winner.stays_until = winner.stays_until.min(self.now + SHORTEST_STAY);
+            self.fight_began = None;
         }
     }
 
@@ -501,10 +518,10 @@ impl Steering {
         let leaves_hub = !is_gathered && window.has_hub && window.voted_chunks > 0;
         let margin = if leaves_hub { MARGIN_OVER_HUB } else { 1 };
         if window.speed() > rival_speed.saturating_mul(margin) || is_gathered && !window.lacks_cores() {
-            self.end_trial(took, window.speed(), rival_speed);
+            self.end_trial(took, window.speed(), rival_speed, window);
         } else if is_hopeless || took >= patience * LONGEST_TRIAL {
             self.switch(window);
-            self.end_trial(took, rival_speed, window.speed());
+            self.end_trial(took, rival_speed, window.speed(), window);
         }
     }
 
@@ -512,7 +529,7 @@ impl Steering {
         self.placement = window.offer.filter(|_| self.placement.is_none()).map(|offer| offer.node);
     }
 
-    fn end_trial(&mut self, took: u64, speed: u64, loser_speed: u64) {
+    fn end_trial(&mut self, took: u64, speed: u64, loser_speed: u64, window: &Tally) {
         let is_gathered = self.placement.is_some();
         let growth = (speed / loser_speed.max(1)).clamp(2, MOST_GROWTH);
         let before = self.winner.filter(|winner| winner.is_gathered == is_gathered);
@@ -523,6 +540,11 @@ impl Steering {
             self.savings.checked_sub(took.saturating_mul(SAVINGS_PER_TRIAL)).filter(|_| is_gathered)
         {
             (self.savings, stay, stays_until) = (left, SHORTEST_STAY, self.now + STAY_WITH_SAVINGS);
+        }
+        self.fight_began = is_gathered.then(|| self.fight_began.unwrap_or(self.now));
+        if let Some(began) = self.fight_began.filter(|_| window.are_moves_cheap()) {
+            stays_until = stays_until
+                .min(self.now + STAY_WITH_SAVINGS.max(took).max((self.now - began) / FIGHT_PER_STAY));
         }
         (self.trial, self.best_speed) = (None, speed);
         self.winner = Some(Winner { is_gathered, loser_speed, stay, stays_until });

@@ -1,6 +1,6 @@
 //! Which pages are far while programs share little.
 
-use spanvm_policy::{Cpu, Grain, Grains, History, LineUse, Policy, Situation, Tally};
+use spanvm_policy::{Activity, Cpu, Grain, Grains, History, LineUse, Load, Policy, Situation, Tally};
 use spanvm_units::{Epoch, GuestTime, PageNumber};
 
 const SECOND: u64 = GuestTime::TICKS_PER_SECOND;
@@ -48,6 +48,48 @@ fn a_page_that_seldom_changes_hands_a_hot_page_and_a_buffer_stay_whole() {
 }
 
 #[test]
+fn a_page_that_is_all_that_a_thread_misses_turns_far_if_it_works_between() {
+    let (policy, history, page) = (spread_node(), &mut History::default(), PageNumber(500));
+    let situation = Situation {
+        epoch: Epoch(1),
+        now: GuestTime(0),
+        vcpus: 2,
+        is_gathered: false,
+        write_limit_pages: None,
+    };
+    for retired in (0..8).map(|miss| miss * 300_000) {
+        policy.on_recall(page, false);
+        policy.on_program_miss(history, page, Cpu { retired, ..Cpu::default() }, situation);
+    }
+    assert_eq!(far_pages(&policy), [500]);
+}
+
+#[test]
+fn a_table_behind_locks_that_bounce_turns_far_at_its_first_touches() {
+    let is_far = |is_in_chunk| {
+        let (policy, history) = (spread_node(), &mut History::default());
+        let situation = Situation {
+            epoch: Epoch(1),
+            now: GuestTime(0),
+            vcpus: 2,
+            is_gathered: false,
+            write_limit_pages: None,
+        };
+        for miss in 1..=256 {
+            let (page, cpu) =
+                (PageNumber(miss * 37), Cpu { retired: u64::from(miss) * 500, ..Cpu::default() });
+            if is_in_chunk {
+                policy.on_chunk_slice(history, cpu, situation.now);
+            }
+            policy.on_program_miss(history, page, cpu, situation);
+            policy.on_recall(page, false);
+        }
+        policy.grains.are_far()
+    };
+    assert!(is_far(true) && !is_far(false));
+}
+
+#[test]
 fn a_thread_that_has_come_back_from_another_node_takes_its_pages_whole() {
     let (policy, pages) = (spread_node(), (0..2000).map(|number| PageNumber(number * 37 % 2000)));
     pages.clone().for_each(|page| policy.on_recall(page, false));
@@ -74,4 +116,15 @@ fn nodes_stop_renting_when_lines_are_used_sparsely_unless_their_pages_would_not_
     };
     assert!(!rents_after(50_000, 1000));
     assert!(rents_after(500_000, 1000) && rents_after(50_000, 30_000));
+}
+
+#[test]
+fn a_process_that_changes_its_vcpu_is_not_taken_for_threads() {
+    let load = |vcpus: &[(u32, u32)]| {
+        let activity = |&(space, active)| Activity { space, active, ..Activity::default() };
+        Load::of(&Vec::from_iter(vcpus.iter().map(activity)), 100)
+    };
+    assert_eq!(load(&[(1, 100), (1, 100), (2, 10)]), Load::Threads);
+    assert_eq!(load(&[(1, 60), (1, 40), (2, 10)]), Load::Light);
+    assert_eq!(load(&[(1, 60), (1, 40), (2, 100), (3, 100)]), Load::Processes);
 }

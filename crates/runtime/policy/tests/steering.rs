@@ -184,3 +184,16 @@ fn threads_whose_chunks_keep_losing_are_gathered_however_busy_their_cores_are() 
     assert_eq!(windows_gathered(steering, 100, losing(200, 1000), gathered), 0);
     assert!(windows_gathered(steering, 100, losing(1000, 30), gathered) > 80);
 }
+
+#[test]
+fn where_moves_are_cheap_the_end_of_a_fight_is_soon_seen_and_an_endless_one_is_seldom_disturbed() {
+    let offer = Some(Offer { cores: CORES, room_pages: 1 << 20, node: HUB });
+    let roomy = |tally| Tally { offer, has_booted: true, ..tally };
+    let (fight, gathered) = (roomy(window(20, 1, 18, 10)), roomy(window(20, 3, 0, 300)));
+    for length in [10, 30, 100, 300] {
+        let steering = &mut Steering::default();
+        windows_gathered(steering, length, fight, gathered);
+        assert!(windows_gathered(steering, 1000, roomy(window(20, 19, 0, 2000)), gathered) <= 4 + length / 3);
+    }
+    assert!(windows_gathered(&mut Steering::default(), 3000, fight, gathered) > 2900);
+}

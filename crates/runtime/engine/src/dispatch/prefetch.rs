@@ -65,8 +65,12 @@ pub(super) fn handle_sampled_hit(guest: &Dispatcher, history: &mut History, line
 
 /// Says whether the page is now on its way.
 fn prefetch(guest: &Dispatcher, guess @ (page, _): Guess) -> bool {
+    !guest.node.policy.is_contested(page) && request_ahead(guest, guess)
+}
+
+/// The same, even if the page is contested.
+fn request_ahead(guest: &Dispatcher, guess @ (page, _): Guess) -> bool {
     guest.node.is_ram(page)
-        && !guest.node.policy.is_contested(page)
         && !guest.memory.is_leased(&guest.node, guess)
         && guest.memory(|memory| memory.prefetch(guess))
 }
@@ -87,10 +91,14 @@ pub(super) fn look_ahead(guest: &Dispatcher, state: &mut VcpuState, missed: Gues
 }
 
 pub(super) fn follow_stride(guest: &Dispatcher, history: &mut History) {
-    let node = &guest.node;
+    let (node, is_shared) = (&guest.node, history.shares_streams());
+    let request = |guess: Guess| match is_shared {
+        true => !is_rented(guest, guess.0) && request_ahead(guest, guess),
+        false => prefetch(guest, guess),
+    };
     node.policy.prefetches(history, guest.situation(), |guess| {
         let is_leased = node.is_ram(guess.0) && guest.memory(|memory| memory.lease_for_stream(guess));
-        node.count(Count::Prefetches, (!is_leased && prefetch(guest, guess)).into());
+        node.count(Count::Prefetches, (!is_leased && request(guess)).into());
         !is_leased
     });
 }
