@@ -125,6 +125,8 @@ pub struct Grains {
     pub(crate) is_gathered: bool,
     /// Whether any vCPU is known to have run a program.
     pub(crate) has_programs: AtomicBool,
+    /// Whether no program ran on several vCPUs at once in the last epoch. What rivals take is then no sign of a fight.
+    lacks_threads: AtomicBool,
     copies_quiet_regions: bool,
     /// Whether the cache could hold several times the pages that are rented.
     is_roomy: bool,
@@ -159,6 +161,7 @@ impl Grains {
             rents: sparse_table(count.min(window_fetches * RENTS_PER_WINDOW_FETCH)),
             is_gathered: false,
             has_programs: false.into(),
+            lacks_threads: false.into(),
             copies_quiet_regions: false,
             is_roomy: false,
             regions: Regions::new(if usage.are_in_chunks() { ram_pages } else { 0 }),
@@ -257,7 +260,9 @@ impl Grains {
         if self.are_far() && self.state(page) >= BOUGHT {
             self.strike(page);
         }
-        self.scatter.handle_recall(page);
+        if !self.lacks_threads.load(Relaxed) {
+            self.scatter.handle_recall(page);
+        }
         let state = match () {
             _ if self.renting.is_on() => CONTESTED,
             _ if self.bounces(page) => BOUNCING,
@@ -403,6 +408,7 @@ impl Grains {
 
     /// All nodes' tally of an epoch is known. Spread nodes rent together.
     pub(crate) fn on_tally(&self, tally: &Tally, load: Load) {
+        self.lacks_threads.store(load != Load::Threads, Relaxed);
         let are_spread = !self.is_gathered && self.may_use_chunks();
         if are_spread && !self.renting.ends_as_sparse(tally, load) && tally.is_busy_with_lines {
             self.renting.join();

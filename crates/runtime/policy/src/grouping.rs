@@ -109,7 +109,7 @@ impl Grouping {
         let loads = self.loads(length);
         let one_node = offer.cores.saturating_mul(length);
         self.review(&loads, if is_gathered { u64::MAX } else { one_node });
-        let has_formed = !is_gathered && self.form_groups(&loads, one_node, offer.node);
+        let has_formed = !is_gathered && self.form_groups(&loads, length, one_node, offer.node);
         if has_formed || is_gathered || self.now >= self.moved_at + LEAST_BETWEEN_MOVES {
             self.follow_threads(length);
         }
@@ -144,10 +144,18 @@ impl Grouping {
     }
 
     /// Where the others have little to do, it is better to gather all vCPUs.
-    fn form_groups(&mut self, loads: &BTreeMap<Space, Load>, one_node: u64, best_node: NodeId) -> bool {
+    fn form_groups(
+        &mut self,
+        loads: &BTreeMap<Space, Load>,
+        length: u64,
+        one_node: u64,
+        best_node: NodeId,
+    ) -> bool {
         let (all_active, mut has_formed) = (loads.values().map(|load| load.active).sum::<u64>(), false);
         for (&space, load) in loads {
-            let thrashes = load.vcpus > 1 && load.fighting >= load.active / 3 && load.running < one_node;
+            // A process that changes its vCPU is on two, but has only the time of one.
+            let has_threads = load.vcpus > 1 && load.active - load.active / 3 > length;
+            let thrashes = has_threads && load.fighting >= load.active / 3 && load.running < one_node;
             let has_company = all_active - load.active >= one_node - one_node / 3;
             if thrashes && has_company && self.node_of(space).is_none() {
                 let node = std::iter::once(best_node)

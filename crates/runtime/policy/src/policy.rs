@@ -23,9 +23,9 @@ use crate::time_slicing::{HotPages, WriteStreak};
 use crate::timesheet::{Between, Timesheet};
 use crate::write_predictor::{RecentLoads, WritePredictor};
 use crate::{
-    Account, Arrangement, Cpu, Ending, Grain, Grains, Guess, Heuristic, Lending, LineUse, Load, Offer,
-    Outings, PinHold, Placer, Quantum, RecoveryGrace, SliceAdvice, Streams, Switches, Tally, TimerHold,
-    WorkingSet, WriteShare,
+    Account, Arrangement, Cpu, Ending, Grain, Grains, Guess, Heuristic, Lending, LineUse, Offer, Outings,
+    PinHold, Placer, Quantum, RecoveryGrace, SliceAdvice, Streams, Switches, Tally, TimerHold, WorkingSet,
+    WriteShare,
 };
 
 /// An instruction may need two lines, and only one is kept for it. So one that has missed so often asks for pages.
@@ -77,8 +77,6 @@ pub struct Policy {
     is_filling: AtomicBool,
     /// Whether programs use a table that [outgrows](Tally::outgrows_one_node) every node.
     is_outgrown: AtomicBool,
-    /// Whether no program ran on several vCPUs at once in the last epoch.
-    lacks_threads: AtomicBool,
     devices_share: Mutex<WriteShare>,
 }
 
@@ -224,9 +222,7 @@ impl Policy {
         if needs_lines && self.grains.is_gathered && self.working_set.is_link_slow() {
             self.grains.renting.join();
         }
-        let load = self.placer.load();
-        self.lacks_threads.store(load != Load::Threads, Relaxed);
-        self.grains.on_tally(tally, load);
+        self.grains.on_tally(tally, self.placer.load());
     }
 
     /// Whether any vCPU is known to have run a program.
@@ -478,8 +474,7 @@ impl Policy {
         };
         let was_taken = counts && self.grains.was_taken(page);
         // Threads that fight for a table's locks share the table too, though they have yet to come to any of its pages twice.
-        let is_shared =
-            (was_taken || counts && cpu.retired < history.bounces_until) && !self.lacks_threads.load(Relaxed);
+        let is_shared = was_taken || counts && cpu.retired < history.bounces_until;
         self.grains.on_page_miss(page, instructions, is_shared, self.has_lines(cpu));
         if was_taken && !history.was_spinning && self.uses(Heuristic::Bounces) {
             self.grains.on_bounce(page, situation.now);
