@@ -31,6 +31,9 @@ Two more came from the first whole job, in which bwa took 90 s. They were not ti
 
 With locks that were far by themselves, idba's table took 5 s to be seen when it was too small to be vast, because first touches are no fight. Any miss of a vCPU that runs such chunks now counts as one.
 The build then began to rent in one run, and stayed at 250 MIPS, since a compiler in chunks fetches a line for every 1,500 instructions. So a fight counts only while some program runs on several vCPUs at once, and separate processes end renting if their pages fit.
+Nor is a process that has changed its vCPU grouped any more.
+
+With all of that, the small bwa took 30.6 s and the small build 15.7 s, where they had taken 39 and 18.5 to 21. The machine was quieter then. With the shorter stays but before the last rule, on a busier one, the build had taken over 28 s.
 
 ## Spread or lent
 
