@@ -3,7 +3,7 @@
 **Problem.** An assembly runs for a week and lives only in RAM, so a power cut of the whole rack loses it. A snapshot now and then would not do: going back to one
 takes back output and confirmed disk writes, and a threaded job prints other bytes the second time.
 
-**State.** Real nodes keep the log with `run --durable always`, and `resume` goes on from it. The flag is hidden, and off. [What is left](#what-is-left) says why.
+**State.** Real nodes keep the log with `run --durable always`, and `resume` goes on from it. It is off by default: [a later entry](lapsing-logs.md) has `auto`, and says why.
 `protection/src/redo/mod.rs` has the words that are used here, and [the next entry](redo-log-on-nodes.md) has the writer, bad disks, the replicas and the client.
 
 ## Choices
@@ -45,6 +45,8 @@ The simulator's columns have one row in a shard, so `protection/tests/redo.rs` t
 | `unsynced-output`, `undurable-view` | Output or confirmed input that a resumed guest lacks. |
 | `sync-covers-later-writes`, `early-free`, `older-commit`, `unnamed-folder` | A recovery that fails, or lies behind the mark. |
 | `spared-in-repair`, `spared-log-decides`, `dropped-log-freed`, `restore-point-beside-late-log` | The same, beside disks that hang or fail. |
+| `hasty-lateness` | A log that calls itself late while its disk is well. |
+| `never-lapses` | Output that bad disks hold for 5 s, with `auto`. |
 | `unconfirmed-input` | A view that asks for confirmed input again. |
 | `mark-without-rows` | A restore point whose rows are only in Q. |
 | `swept-uncommitted`, `rows-after-deltas`, `half-summed-row`, `replayed-void-batch` | A replayed page that differs from RAM. |
@@ -65,18 +67,10 @@ A survey first read every segment, which alone would have held a resume to half 
 
 ## What is left
 
-The first two keep the flag hidden.
-
-1. **The log's format is the wire's.** It holds views and deltas as they travel, so a build with another protocol refuses it and leaves it as it is. That includes a durable guest that was suspended.
-   It needs a stored form, as a share's manifest has, and a fixture in `tests/formats`.
-2. **`make promises` has no such cuts.** `tests/defects/power/random-cuts` is the author's own check.
-3. **A client that is still waiting exits with 75,** and says that the guest is suspended. It should resume by itself once enough nodes are back.
-4. **There is no `--durable auto`.** With two bad logs it would have to let output go on, which needs two folders to say durably that the logs are spent.
-5. **Damage to a log's last synced batch** looks like a torn tail, and can take one mark back. The client's note catches that for all that it has passed on, but not for a change to the guest's disks that it has yet to hear of.
-6. **While a lost node's slabs are rebuilt,** its folder is the one that may be missing. Spare parities of degraded stripes are not logged, so beside a bad log, output waits for the repair.
-7. **Deltas for Q are logged too,** since they share messages with those for P. That is a third of all deltas with two parities. Homes could batch them apart.
-8. **Received deltas are copied once more** than they need be, and every commit logs all checkpoints, of which the devices' can have megabytes. A first fill is swept although the log has it already, which is a third of its bytes.
-9. **With one parity, output waits for the repair,** which includes sweeping the new columns.
-10. **The queue** is at most a 128th of a node's budget (4 to 64 MiB) and one epoch's records, and a replay holds two batches. `plan` counts neither in a server's RAM.
-11. **A drained or evicted node keeps its log** until it joins again or the run ends.
-12. **The cost to the main job** on ten nodes has not been measured.
+1. **While a lost node's slabs are rebuilt,** its folder is the one that may be missing. Spare parities of degraded stripes are not logged, so beside a bad log, output waits for the repair.
+2. **Deltas for Q are logged too,** since they share messages with those for P. That is a third of all deltas with two parities. Homes could batch them apart.
+3. **Received deltas are copied once more** than they need be, and every commit logs all checkpoints, of which the devices' can have megabytes. A first fill is swept although the log has it already, which is a third of its bytes.
+4. **With one parity, output waits for the repair,** which includes sweeping the new columns.
+5. **The queue** is at most a 128th of a node's budget (4 to 64 MiB) and one epoch's records, and a replay holds two batches. `plan` counts neither in a server's RAM.
+6. **A drained or evicted node keeps its log** until it joins again or the run ends.
+7. **The cost to the main job** on ten nodes has [not been settled](lapsing-logs.md#speed).

@@ -36,6 +36,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 
 | | | |
 |---|---|---|
+| [damaged-last-batches](damaged-last-batches.md) | A guest could resume from redo logs that its disk was ahead of | mended |
 | [completed-write-lost](completed-write-lost.md) | Completed disk writes were gone after a power cut | mended |
 | [backup-of-everything](backup-of-everything.md) | A backup of everything that is left of a run passed for the newest | mended |
 | [full-only-at-sync](full-only-at-sync.md) | A disk that was full only at the sync halted the guest | mended |

@@ -76,6 +76,12 @@ def disks_first(guest: Linux) -> None:
     rest(guest, 0.3, 0.6), cut(guest, guest.servers), come_back(guest, "with the disks first")
 
 
+def idle_disks_first(guest: Linux) -> None:
+    """A write would meet an error, and halt the guest before it has printed much."""
+    guest.resting |= {"synced", "unflushed", "file", "exec"}
+    rest(guest, 0.6, 0.8), disks_first(guest), guest.resting.clear()
+
+
 def three_at_once(guest: Linux) -> None:
     strike(guest, "three lose power", "lost", *(three := guest.random.sample(guest.servers, 3)))
     cut(guest, three), come_back(guest, "of three nodes")
@@ -91,4 +97,4 @@ def cuts(menu: list[Callable[[Linux], None]], durable: str) -> Callable[[Any], N
     return scenario
 
 
-ALL = {"durable": cuts(WAYS, "auto"), "durable-always": cuts(WAYS + [disks_first, three_at_once], "always"), "durable-shown": cuts([under_load, disks_first] * 2, "always")}
+ALL = {"durable": cuts(WAYS, "auto"), "durable-always": cuts(WAYS + [disks_first, three_at_once], "always"), "durable-shown": cuts([under_load, idle_disks_first] * 2, "always")}
