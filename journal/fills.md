@@ -60,7 +60,7 @@ That is about the lender's share of cores and of its link for each vCPU on 64 ma
 | MiB/s later, of the 430 that the links allow | 120 to 200 | 150 to 210 | not reached |
 | Longest silence through the loss, s | 2.5 | **7.4** | 2.8 |
 
-The gain of the first two is within the noise. The guest's disk was still busy in these short runs, and its requests hurried most epochs anyway.
+The fourth change's rule for repairs came after these runs. The gain of the first two is within the noise. The guest's disk was still busy in these short runs, and its requests hurried most epochs anyway.
 
 **Left.** The lender could send only the changed bytes of those pages, which needs a twin of each. On 64 nodes the busiest holder has six or seven homes' changes where the mean is two, which by arithmetic holds a fill to about 1.4 GiB/s
 on links of 176 MiB/s. A layout cannot cure that, since homes drift apart by more than a slab. Charging a home's credit by the number of streams on its holders should give half as much again, and was not built.

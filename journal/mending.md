@@ -47,6 +47,7 @@ Fresh stripes are still made if mended ones would leave the fullest node much le
 **So stripes stay as wide as they were.** One slab less would save an eighth, and would have the ten servers spill from the start.
 
 `spanvm plan` has the busiest of ten links carry 212 GiB, where it was 469, and the busiest of 64 carry 19 GiB for 52. With one parity, output waits for that repair, which falls from 113 to 60 s at 25 Gbit/s.
+`spanvm-bench scale --part full-size --linux-cpus 40 --linux-gib 12 --ballast-gib 4`, in one run on ten cores, had a `repair_bytes_vs_lost` of 11.5, a pause of 2.0 s, and all parity back after 6.3 s. The full size was not run.
 On twelve real nodes with stripes of 9+2, beside a running fill, 5.4 GiB were read for 415 MiB that were rebuilt, which is 13.4.
 
 ## What failed
@@ -64,4 +65,4 @@ On twelve real nodes with stripes of 9+2, beside a running fill, 5.4 GiB were re
 ## How it is checked
 
 `protection/tests/repair.rs` takes the stores through five of membership's failovers, at any step of a repair, and compares pages and parities with a list of the writes. It catches three planted bugs. The simulator's suites for two losses
-and for power cuts run on mended stripes.
+and for power cuts run on mended stripes, and 1,020 new seeds of eight kinds passed.
