@@ -32,6 +32,18 @@ This run already had the first change below.
 
 `lone_vs_one_node` gained nothing: 87 s over 5.1 before, and 88 over 5.7 after, where the bar is 4. That is one run each of `--length 100000 --pin-cores 1`, on nodes of 34 MiB, and not the figure's own size.
 
+## The whole job
+
+One run at 5812d1b2, tight on ten nodes of three cores, on a quiet machine: **506 s,** with 99.13% of the genome's 31-mers and no others. It was 538 s on another day, and the bar is 483.
+That commit has other changes too, of the guest's kernel and of steering, and the two were not timed in turn.
+
+| Seconds | Up to the end of counting | Reading back, and refreshing | The second pass, and refreshing | The walk, bubbles and the index | Aligning | The rest |
+|---|---|---|---|---|---|---|
+| At 9d9c6202 | 210 | 31 | 63 | 128 | 71 | 33 |
+| At 5812d1b2 | 202 | 23 | 57 | **146** | 66 | 11 |
+
+The walk took 40 s on chunks, and then 27 mostly gathered on owned lines, at 188 MIPS against 282. Gathering its tail is the likeliest thing to undo next. The fullest node was 173 MiB beyond its cap, and the others 99 to 130.
+
 ## What failed, and wrong guesses
 
 - **Taking a buffer's edges too,** at one line beside a page that is the vCPU's own. The kernel still missed once a lap, and the write-out did 64 MIPS either way.
@@ -43,7 +55,7 @@ This run already had the first change below.
 
 ## Memory beyond the cap
 
-Only a node that has had the vCPUs gathered is over the bar of 160 MiB. In the whole job it was 215 beyond its cap, and the others 107 to 159. A sampling `malloc` and `smaps` show no one cause:
+Only a node that has had the vCPUs gathered is over the bar of 160 MiB. In the job with the probe it was 215 beyond its cap, and the others 107 to 159. A sampling `malloc` and `smaps` show no one cause:
 
 | MiB | What |
 |---|---|
