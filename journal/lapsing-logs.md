@@ -31,7 +31,9 @@ Only the last option of each row was built. The others were weighed by argument.
 |---|---|---|---|---|---|---|---|
 | 72 | 23 | 21 | 23 | 23 | 23 | 8 | 10 |
 
-That is 216 cuts of all nodes, since a cut in a replay is a second one. `tests/defects/power` has the bad disks, and an assembly that meets three cuts.
+That is 216 cuts of all nodes, since a cut in a replay is a second one. The planted `unsynced-output` is caught at the first cut that takes the disks first, by a line that remembers other output than was released.
+
+`tests/defects/power` has the bad disks, and an assembly that meets three cuts. With `auto`, two hung disks held output for 2.8 s, and two full ones for 2.0 s.
 
 ## Speed
 
