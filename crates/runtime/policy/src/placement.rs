@@ -193,7 +193,9 @@ impl Placer {
             grouping.dissolve();
             return tally;
         }
-        let course = far.handle_tally(noted, steering.keeps_gathered(&noted));
+        // A stall alone is no slow link, but a lender takes a while to time its own.
+        let is_link_slow = tally.is_link_slow || lender.is_some() && noted.is_link_slow;
+        let course = far.handle_tally(Tally { is_link_slow, ..noted }, steering.keeps_gathered(&noted));
         let fills = fill.handle_tally(tally, steering.keeps_gathered(&noted));
         if fills && tally.has_booted && self.switches.lending != Lending::Never {
             (*next, *lender) = (None, next.or(*lender).or(self.devices));
@@ -219,8 +221,6 @@ impl Placer {
         if course.is_some() {
             steering.resume_from(*next, far.stay_left());
         }
-        // A lender takes a while to time its own link.
-        let is_link_slow = tally.is_link_slow || lender.is_some() && noted.is_link_slow;
         let has_slow_table = is_link_slow && course == Some(Course::Spread);
         let lends = self.switches.lending.applies(&tally, next.is_some(), has_slow_table);
         *lender = next.or(*lender).or(self.devices).filter(|_| lends);
