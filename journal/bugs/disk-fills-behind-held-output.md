@@ -10,3 +10,4 @@ The hold leaves 1.4 s for everything that follows it.
 **Test.** `tests/defects/stalls/disk-fills-behind-held-output`. An `exec` that begins at the loss takes 2.9 s. Behind the hold it took 4.7 to 5.1 s, and over 5 s in 3 runs of 6. With no full disk it took 3.6 s.
 Two earlier scripts had 2.6 to 4.9 s in six runs each, and were not kept.
 Since [zeros became holes](formatting-fills-the-nodes.md), its block has a byte in every 16 KiB, and it takes 2.4 to 3.9 s on a loaded machine. A block of noise, which fills the slow link, took 2.6 to 5.2 s.
+Two at once on four cores took over 5 s in 3 runs of 27, and in 8 of 26 before that change. The three that were looked at had noticed the loss only after 1.5 s, and given the copy up after 3.5.
