@@ -56,6 +56,7 @@ So the kernel stays spread, and steering still moves all vCPUs, by trial. Lendin
 - **The build** waits for the kernel whenever many compilers start: for the dentries of `/usr/include`, their counts, and the records of the compiler's pages. That is 40% of the time in such a second. Gathered, its vCPUs spin on locks whose holders wait for a core.
 - **bwa's last fifth of each batch** is slower, since threads that steal work all add to one index. Its freeing runs on one node's cores.
 - **Lone programs** are gathered, and take 15 to 50% longer than on one unprotected node with as many cores: `sort` 2.7 s for 2.0, a pipeline 3.3 for 2.6, 400 `exec`s 1.85 for 1.6, `awk` 1.7 for 1.5, and copying a tree 1.2 for 0.8. We did not separate protection's part.
+- **A mapped input that is not in the guest's page cache** undoes the counter's gain. It then waits 22 to 28% for the kernel, at 165 to 240 MIPS, whether a fault maps 64 KiB or 2 MiB. After a `cat` of the file it waits 6 to 8%, at 246 to 278.
 - **A tick** still costs each node a miss of the clock's page, and reading the clock still ends a chunk.
 - `top_pad` lets each of glibc's arenas keep up to three times the pad of freed memory. So it is an eighth of a CPU's share at most, and guests with under 128 MiB a CPU go without.
 
