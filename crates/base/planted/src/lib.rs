@@ -1,4 +1,4 @@
-//! Bugs that a debug build can switch on, to show that the checks bite. `docs/planted-bugs.md` lists them.
+//! Bugs that a debug build can switch on, to show that the checks bite. The README of this crate lists them.
 //!
 //! In a release build every question here is the constant `false`, and the bugs are not compiled.
 

@@ -2,7 +2,7 @@
 //!
 //! Each entry is written before the node acts on it, so the record is complete however the node ends. While the disk is
 //! full the node runs on, and the entries wait in memory, so that the record never has a gap.
-//! `docs/usage.md` gives the format.
+//! `crates/checks/verify/README.md` gives the format.
 
 use std::fmt::Display;
 use std::fs::File;
