@@ -16,12 +16,20 @@
 
 // A file must fill all of the buffers, or the wait for its last write would outweigh the gain.
 enum { PIECE_BYTES = 1 << 20, LEAST_BUFFERS = 8, MOST_BUFFERS = 32, MEMORY_PER_BUFFER_BYTE = 32 };
+// The job is about to read the file, and its threads would fault it in from the disk, each on its own node. So the cache
+// keeps one that takes only seconds to go that way, and leaves most of the memory free.
+enum { MOST_CACHED_PIECES = 512, MEMORY_PER_CACHED_BYTE = 8 };
 
 static aio_context_t context;
 
-static size_t count_buffers(void) {
+// For a file of so many pieces. It gets none if it had better go through the cache.
+static size_t count_buffers(uint64_t pieces) {
     struct sysinfo system;
-    return sysinfo(&system) == 0 ? MIN(MOST_BUFFERS, system.freeram * system.mem_unit / MEMORY_PER_BUFFER_BYTE / PIECE_BYTES) : 0;
+    if (pieces < MOST_BUFFERS || sysinfo(&system) != 0)
+        return 0;
+    uint64_t free_pieces = system.freeram * system.mem_unit / PIECE_BYTES;
+    bool stays_cached = pieces < MIN(MOST_CACHED_PIECES, free_pieces / MEMORY_PER_CACHED_BYTE);
+    return stays_cached ? 0 : MIN(MOST_BUFFERS, free_pieces / MEMORY_PER_BUFFER_BYTE);
 }
 
 // Waits for one write, and returns its buffer.
@@ -40,7 +48,7 @@ static char *finish_write(const char *name) {
 // Receives the start of a new file of so many bytes, and says how much that was. The file is left at that position.
 uint64_t receive_large_input(int fd, const char *name, uint64_t bytes) {
     uint64_t pieces = bytes / PIECE_BYTES;
-    size_t count = pieces >= MOST_BUFFERS ? count_buffers() : 0;
+    size_t count = count_buffers(pieces);
     // Writes that make a file longer would go one at a time.
     if (count < LEAST_BUFFERS || (!context && syscall(SYS_io_setup, MOST_BUFFERS, &context) != 0) ||
         fallocate(fd, 0, 0, pieces * PIECE_BYTES) != 0 || fcntl(fd, F_SETFL, O_DIRECT) != 0)
