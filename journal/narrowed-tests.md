@@ -68,3 +68,8 @@ No fresh seed gave a wrong answer or broke an invariant: 5,400 of `spanvm-sim` i
   Twenty-nine more such runs were found among later seeds, all with round trips of 3 or 8 ms and without gathering. They finished within 1,040 s, and after its last fault none had a vCPU wait over 3.8 s from a miss to its next instruction.
 - Seed 74072 of the membership's `nodes_whose_folders_fill_and_empty_go_on_once_random_faults_end` needs a little more than its 60 s. One member has no room on its disk,
   so a move takes 33 batches, all but the first of one or two slabs. The guest runs and is protected meanwhile, and no promise bounds the time of a move.
+
+## Ballast in `/dev/shm`
+
+A job's files in `/dev/shm` are now fetched as work that did not leave. `protection/repair-uses-up-the-grace` and `services/xfs-refuses-reserved-spill` kept their ballast there, so they now mount a tmpfs of their own.
+A separate review found their judges as strict as before. The benchmark `scale` now keeps its victim silent until the repair has ended, so its pause and its time to rejoin cannot be compared with older figures.

@@ -18,3 +18,11 @@ Translated code clears one byte after the first such instruction of each run. Th
 
 **The cost** is up to 4%. With one vCPU, side by side on a busy machine, idba on the `--short` reads took 14.2, 16.6, 14.4 and 14.6 s before, and 14.6, 17.3, 14.8 and 14.8 s after. For `gzip` and `sha256sum` the
 noise was larger than any difference.
+
+## Without `pin-hold`
+
+With every heuristic off, a page stayed for one instruction, so it could leave between an `lr` and its `sc`. One seed of the simulator, with 4 ms links and loops of up to 4,000 compare-and-swaps, then took 101,000 handovers
+where 20,000 are usual, and outlasted the simulator's patience. It ended right when given more. We did not find which change had drawn that history, nor trace its loops.
+
+The page now stays for 16 instructions, the longest loop that the specification requires to succeed. That seed takes 21,000. In 500 fresh seeds the eight longest runs fell from 27,000 to 38,000 handovers to 16,000 to 31,000, and neither build
+showed the long tail again. So this shortens such runs, and is not proved to end them.

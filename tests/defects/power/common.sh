@@ -21,8 +21,9 @@ resume() { "$spanvm" resume --state s "$@" <input >>log 2>>notices & client=$!; 
 node_pids() { "$spanvm" status --state s --json | python3 -c "import json, sys; print(*[it['pid'] for it in json.load(sys.stdin)['nodes']])"; }
 # The client must find the guest in its logs, and not give it up.
 is_saved() { wait $client; [ $? = 75 ] || fail "the client gave the guest up: $(cat notices)"; }
+has_enough() { ! kill -0 $client || "$spanvm" exec --state s -- touch /dev/shm/enough; }
+is_well() { [ "$(status s detail)" = None ] && [ "$(status s durable)" = True ]; }
 ends_right() {
-    has_enough() { ! kill -0 $client || "$spanvm" exec --state s -- touch /dev/shm/enough; }
     has_gone_on() { lines $(($1 + 20)) || ! kill -0 $client; }
     await has_gone_on "$(wc -l <log)"
     await has_enough
