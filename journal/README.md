@@ -128,6 +128,8 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [placement](placement.md) | Where slabs and parity go. |
 | [rebuild](rebuild.md) | One mechanism for rebuilding, moving and reseeding. |
 | [second-parity](second-parity.md) | Surviving any two losses. |
+| [slow-tables](slow-tables.md) | A table that fits in no node, behind slow links, and abyss on ten machines. |
+| [sixty-four-machines](sixty-four-machines.md) | The boot, a fill and two losses at 384 vCPUs and 1,440 GiB. |
 | [mending](mending.md) | Repairing stripes in place, and why they stay wide. |
 | [giving-memory-back](giving-memory-back.md) | Why free page reporting was not built. |
 | [stopping-at-the-gate](stopping-at-the-gate.md) | Why a long wait for protection stops the guest and its clock. |
