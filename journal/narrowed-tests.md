@@ -73,3 +73,8 @@ No fresh seed gave a wrong answer or broke an invariant: 5,400 of `spanvm-sim` i
 
 A job's files in `/dev/shm` are now fetched as work that did not leave. `protection/repair-uses-up-the-grace` and `services/xfs-refuses-reserved-spill` kept their ballast there, so they now mount a tmpfs of their own.
 A separate review found their judges as strict as before. The benchmark `scale` now keeps its victim silent until the repair has ended, so its pause and its time to rejoin cannot be compared with older figures.
+
+## A panic before the console
+
+Three tests gave Linux `mem=16M`, so that its first large allocation failed before it had a console. That was a table of 16 MiB, which the kernel no longer has, so it booted on and panicked much later.
+They now give `mem=8M`, at which it fails as early. Their limits and assertions are the same.

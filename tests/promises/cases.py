@@ -218,7 +218,7 @@ threading.Thread(target=send, daemon=True).start()
 while piece := link.recv(99999): got += piece
 assert got == data, len(got)' & caller=$!
         sleep 2; kill -STOP $client; kill -KILL $victim; sleep 14; kill -CONT $client; wait $caller || exit 1; wait -f $client; is $? 0"""),
-    ("starts", r"""timeout -s KILL 60 spanvm run $three --append 'mem=16M loglevel=0' -- true; status=$?; [ $status != 137 ] || no "a kernel that panicked in silence was waited for"; true"""),
+    ("starts", r"""timeout -s KILL 60 spanvm run $three --append 'mem=8M loglevel=0' -- true; status=$?; [ $status != 137 ] || no "a kernel that panicked in silence was waited for"; true"""),
 ]
 
 REMAINS = [

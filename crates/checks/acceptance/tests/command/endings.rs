@@ -140,7 +140,7 @@ fn kernel_panic_is_quoted_and_what_was_synced_can_be_fetched() {
 fn kernel_panic_before_the_console_is_quoted_and_ends_the_run() {
     for job in ["-- true", ""] {
         let sandbox = Sandbox::new();
-        let mut run = linux(&sandbox, &format!("--memory 64M --append mem=16M {job}"));
+        let mut run = linux(&sandbox, &format!("--memory 64M --append mem=8M {job}"));
         let finished = sandbox.start(&mut run).finish(LIMIT);
         assert_eq!(finished.code, Some(125), "{finished}");
         assert!(finished.stderr.contains("Kernel panic - not syncing"), "{finished}");
