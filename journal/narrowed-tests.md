@@ -78,3 +78,9 @@ A separate review found their judges as strict as before. The benchmark `scale` 
 
 Three tests gave Linux `mem=16M`, so that its first large allocation failed before it had a console. That was a table of 16 MiB, which the kernel no longer has, so it booted on and panicked much later.
 They now give `mem=8M`, at which it fails as early. Their limits and assertions are the same.
+`programs/small-guest-opens-no-saved-image` now gives 36M and not 48M, or Linux would have too much left to count as small.
+
+## Two new scripts that could have failed by chance
+
+A separate review found these before either had failed. `power/assembly-meets-three-cuts` now uses `--durable always`, since a stall of the host's one disk rightly lets the logs of `auto` lapse.
+`programs/large-container-is-opened-once` no longer compares its first run's stderr, where a loaded host's notice could appear.
