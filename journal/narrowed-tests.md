@@ -84,3 +84,7 @@ They now give `mem=8M`, at which it fails as early. Their limits and assertions 
 
 A separate review found these before either had failed. `power/assembly-meets-three-cuts` now uses `--durable always`, since a stall of the host's one disk rightly lets the logs of `auto` lapse.
 `programs/large-container-is-opened-once` no longer compares its first run's stderr, where a loaded host's notice could appear.
+
+## Filling a running node's disk
+
+`leave_free 0` read a disk's free space and then took all of it. Once a node wrote in between, so the script failed before it had tested anything. It now looks again until the disk is full.

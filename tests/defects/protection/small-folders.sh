@@ -10,6 +10,8 @@ six_nodes() {
 }
 survives() { [ "$(status s survives)" = "$1" ]; }
 # leave_free MIB NODE...: another file takes all but so much of these nodes' disks.
-leave_free() { for i in "${@:2}"; do fallocate -l $(($(df -k --output=avail "n$i" | tail -n 1) - $1 * 1024))K "n$i/other" || unready "no filler"; done; }
+leave_free() { for i in "${@:2}"; do (await takes_all_but "$1" "n$i") || unready "no filler"; done; }
+# This fails if the node writes between the look and the filling.
+takes_all_but() { fallocate -l $(($(df -k --output=avail "$2" | tail -n 1) - $1 * 1024))K "$2/other"; }
 end_all() { for i in "${!pids[@]}"; do down "$i"; done; }
 unready() { end_all; echo "$*"; exit 2; }
