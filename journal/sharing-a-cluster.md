@@ -20,7 +20,8 @@ Each replica already kept a note from its client. That now has the user, the hos
 
 ## `--or-resume`
 
-It resumes exactly where `run` would refuse the folder. A folder's guest may be of another job, whose results would then pass for this one's with status 0. So the command, the inputs, `--out`, `--workdir` and `--disk` must be the same.
+It resumes exactly where `run` would refuse the folder. A folder's guest may be of another job, whose results would then pass for this one's with status 0. So the record has a digest of the command's words, of the variables, of each source with its name in the guest, and of the paths of the image, the container, `--out`, `--workdir` and `--disk`.
+The first version compared only the joined command and some paths, and resumed `--env K=31` for `K=55`. A record with no digests is refused, and `resume` takes it.
 The contents of the inputs are not compared.
 
-**Test.** `tests/defects/results/runs-wait-for-a-shared-cluster`.
+**Tests.** `tests/defects/results/runs-wait-for-a-shared-cluster` and `or-resume-takes-another-job`.

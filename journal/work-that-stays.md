@@ -35,8 +35,8 @@ At first a short job could leave any amount in `/tmp` beside a result, and `/dev
 | The runner copies it to the root disk | Built first. Nobody has set room aside for the copy: on nodes with full disks the job's end waited for ever, in `cluster/spent-shares-fill-the-disks`. |
 | Fail with 125 | It is open, and the work is gone all the same. |
 | The runner always sends it | Only the client knows the verdict, and most such files are scratch. |
-| **The client holds back the order to power off, and fetches it by a visit if the disk is kept** | Chosen. A full state folder is an error, and so status 125. The runner's records are stored as they come, and `cp` replays those that it is asked for. |
+| **The client holds back the order to power off, and fetches it by a visit if the disk is kept** | Chosen. A signal or a full state folder leaves the guest to `attach`, since it has the only copy. Shares are served, and a power cut is resumed from, until the fetch ends. The runner's records are stored as they come, and `cp` replays those that it is asked for. |
 
 **What is left.** Under 8 MiB of loose files in `/tmp` or `/dev/shm` are lost beside another result, and under 1 MiB beside none. Nothing tells those from a sort's leftovers. A tmpfs that the job mounts itself is not counted.
 
-**Tests.** In `tests/defects/results`: `result-beside-a-log-destroyed`, `unmounted-disk-loses-the-work`, `empty-out-exits-0`, and `work-is-told-from-scratch`, with 24 jobs; and `work-in-memory-outlives-kills`.
+**Tests.** In `tests/defects/results`: `result-beside-a-log-destroyed`, `unmounted-disk-loses-the-work`, `empty-out-exits-0`, and `work-is-told-from-scratch`, with 25 jobs; `work-in-memory-outlives-kills` and `work-in-memory-outlives-a-hangup`.

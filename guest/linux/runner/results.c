@@ -35,6 +35,8 @@ struct folder {
 // Where shares show the host's folder that takes the files, as an argz vector.
 static char *landings;
 static size_t landings_bytes;
+// Whether a link to a shared file is left out.
+static bool spares_shares;
 // The first file that a visit has left out since the job keeps rewriting it, and how many there are.
 static char *restless;
 static size_t restless_count;
@@ -81,11 +83,17 @@ static void send_result(const char *path, const char *name, const struct stat *s
         tally_sent_file(name, status, digest);
 }
 
-// Takes the record's data.
+// Takes the record's data, and notes its mode.
 void note_landings(struct record *record) {
+    spares_shares = record->header.mode == 1;
     landings = record->data;
     landings_bytes = record->header.data_bytes;
     record->data = NULL;
+}
+
+static bool is_shared(const char *path) {
+    struct statfs system;
+    return statfs(path, &system) == 0 && system.f_type == FUSE_SUPER_MAGIC;
 }
 
 // Whether a copy of a folder under this name would show up in that folder, and so never end.
@@ -141,7 +149,7 @@ static void send_link(const struct folder *parent, const char *path, const char 
         char *way = is_portable(target, parent) ? join("", target) : way_to(result, parent->depth);
         send_record((struct header){.kind = LINK, .mode = time.tv_nsec, .number = time.tv_sec, .data_bytes = strlen(way)}, name, way);
         free(way);
-    } else if (has_end && !is_endless) {
+    } else if (has_end && !is_endless && !(spares_shares && is_shared(end))) {
         send_entry(parent, end, name, true);
     } else {
         send_left_out(name, target);

@@ -117,7 +117,7 @@ static bool is_for_scratch(const char *path) {
 
 // Programs make their temporary folders private. One that is open to all, straight in a common place, was named by the user.
 static bool is_users_choice(const char *parent, const struct statx *folder) {
-    static const char *const common[] = {"/tmp", "/var/tmp", MEMORY, CONTAINERS "/*/changes/var/tmp", NULL};
+    static const char *const common[] = {"/tmp", "/var/tmp", MEMORY, "/container/var/tmp", CONTAINERS "/*/changes/var/tmp", NULL};
     return (folder->stx_mode & S_IROTH) && matches(parent, common, FNM_PATHNAME);
 }
 

@@ -145,8 +145,8 @@ pub enum Error {
         "the node at {0} is busy with another guest: stop that one, leave the node out, or give `spanvm run` --wait"
     )]
     Busy(SocketAddr),
-    #[error("the guest in {0} was run with another COMMAND or other files, so --or-resume does not go on with it: use `spanvm resume --state {0}`, or another folder", .folder.display())]
-    AnotherJob { folder: PathBuf },
+    #[error("the guest in {0} was run with another {what}, so --or-resume does not go on with it: use `spanvm resume --state {0}`, or another folder", .folder.display())]
+    AnotherJob { folder: PathBuf, what: String },
     #[error("--cluster names the node at {0} twice: name each node once")]
     NamedTwice(SocketAddr),
     #[error("the new node stopped: see {}", .0.display())]

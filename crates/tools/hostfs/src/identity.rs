@@ -224,5 +224,6 @@ fn settle(file: &File, metadata: &Metadata) -> bool {
         return false;
     }
     std::thread::sleep(tick);
-    file.sync_data().is_ok()
+    // A write moves the times only as it begins. A search for a hole waits for the file's lock, and so for a write that is under way.
+    rustix::fs::seek(file, rustix::fs::SeekFrom::Hole(metadata.len() - 1)).is_ok() && file.sync_data().is_ok()
 }

@@ -75,7 +75,8 @@ pub enum Kind {
     Variable,
     /// In, on a visit: the terminal's size is now `number`, with the rows above 16 bits of columns.
     Resize,
-    /// In, on a visit: send the file or folder `name`. `data` is as in [`Kind::Start`].
+    /// In, on a visit: send the file or folder `name`. `data` is as in [`Kind::Start`]. With a `mode` of 1, links to
+    /// shared files are left out.
     Fetch,
     /// In, on a visit: give the job the signal `mode`, or SIGTERM for 0, or power off a guest that has none.
     /// The `mode` of the [`Kind::Exit`] that follows is a [`JobStage`].

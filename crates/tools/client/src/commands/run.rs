@@ -24,7 +24,7 @@ pub fn run(options: &RunOptions) -> Result<u8, Error> {
     if let Some(state) = unfinished(options)? {
         return resume_instead(options, &state);
     }
-    let options = &options.surveyed()?;
+    let (given, options) = (options, &options.surveyed()?);
     // Even the checks make files, which must not be left behind.
     let signals = heed_signals()?;
     let machine = Machine::check(&options.machine, &options.request)?;
@@ -48,7 +48,7 @@ pub fn run(options: &RunOptions) -> Result<u8, Error> {
     if let Some(disk) = options.machine.disk.as_ref().filter(|_| options.request.disk_path.is_some()) {
         data_disk::format_if_blank(disk)?;
     }
-    let run = options.record(id, &state, &machine)?;
+    let run = options.record(id, &state, &machine, given.asked()?)?;
     driver.new_run = Some(NewRun { options, machine });
     driver.carry_out(Command::Start, run)
 }
@@ -69,10 +69,10 @@ fn unfinished(options: &RunOptions) -> Result<Option<StateFolder>, Error> {
             | Error::Suspended(_)
             | Error::UnsavedDisk { .. }
             | Error::NotEnded { .. },
-        ) => {
-            let is_same = options.is_of(&state, &earlier)?;
-            is_same.then_some(Some(state)).ok_or(Error::AnotherJob { folder: path.to_owned() })
-        }
+        ) => match options.difference_from(&earlier)? {
+            Some(what) => Err(Error::AnotherJob { folder: path.to_owned(), what }),
+            None => Ok(Some(state)),
+        },
         Err(error) => Err(error),
     }
 }

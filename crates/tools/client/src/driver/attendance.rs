@@ -64,6 +64,8 @@ pub(super) struct Attendance {
     follower: Option<Follower>,
     /// The thread that follows the guest until it halts.
     following: Option<JoinHandle<()>>,
+    /// The thread that fetches `/dev/shm`.
+    saving: Option<JoinHandle<Result<(), Error>>>,
     painter: Option<Painter>,
     terminal: Option<RawTerminal>,
     boot: BootWatch,
@@ -132,6 +134,7 @@ impl Attendance {
             stdin: None,
             follower: Some(follower),
             following: None,
+            saving: None,
             painter: None,
             terminal: None,
             boot: BootWatch::new(state.console_log()),
@@ -192,8 +195,8 @@ impl Attendance {
             Duty::StopFollowing => {
                 (self.terminal, self.painter, self.stdin, self.follower) = (None, None, None, None);
                 state.check_own()?;
-                self.files.iter().for_each(FileServer::finish);
             }
+            Duty::StopServing => self.files.iter().for_each(FileServer::finish),
             Duty::Leave => {
                 streams.sync_stdin().unwrap_or_else(say);
                 outlet::leave_pipes(SHUTDOWN_SKEW);
@@ -207,7 +210,7 @@ impl Attendance {
                 let verdict = remains::judge(state, Outlets { has_out: streams.has_out(), has_other });
                 return Ok(Event::Results(shortfall, verdict));
             }
-            Duty::SaveMemoryFiles => self.save_memory_files(state, nodes, run)?,
+            Duty::SaveMemoryFiles => return self.save_memory_files(state, nodes, run),
             Duty::GiveSummary => summary::give(state, run, &self.samples)?,
             Duty::AwaitPowerOff => {
                 streams.release_memory();
@@ -329,16 +332,32 @@ impl Attendance {
             && Survey::of(state, run).is_ok_and(|survey| survey.is_stranded())
     }
 
-    fn save_memory_files(&self, state: &StateFolder, nodes: &mut LocalNodes, run: &Run) -> Result<(), Error> {
-        if !Job::has_files_in_memory(&state.job()) {
-            return Ok(());
+    fn save_memory_files(
+        &mut self,
+        state: &StateFolder,
+        nodes: &mut LocalNodes,
+        run: &Run,
+    ) -> Result<Event, Error> {
+        if self.saving.is_none() {
+            if !Job::has_files_in_memory(&state.job()) || memory_files::are_saved(state) {
+                return Ok(Event::Done);
+            }
+            let folder = state.clone();
+            self.saving = Some(thread::spawn(move || memory_files::save(&folder)));
         }
-        let folder = state.clone();
-        let saving = thread::spawn(move || memory_files::save(&folder));
-        self.wait_while(|| !saving.is_finished(), state, nodes, run);
-        let saved = saving.is_finished().then(|| saving.join().expect("a panic ends the process"));
-        let advice = format!("so what the command left in {} is lost", memory_files::PATH);
-        saved.unwrap_or(Err(Error::Ended)).map_err(|error| error.with_advice(advice))
+        loop {
+            if let Some(saving) = self.saving.take_if(|it| it.is_finished()) {
+                return saving.join().expect("a panic ends the process").map(|()| Event::Done);
+            } else if StopRequest::pending(state).is_some_and(|request| request.force) {
+                return Err(Error::Ended);
+            }
+            self.check_local_nodes(state, nodes, run)?;
+            if let Ok(notice @ (Notice::Signal(_) | Notice::NodesBack(_) | Notice::Failed(_))) =
+                self.inbox.recv_timeout(WATCH_INTERVAL)
+            {
+                return self.hear(notice);
+            }
+        }
     }
 
     /// Gives up at a signal, or when the guest is ended by force or dies.

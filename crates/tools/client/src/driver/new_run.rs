@@ -1,6 +1,7 @@
 //! What a new run is given, and its first record and files.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
 use std::fs;
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
@@ -13,9 +14,10 @@ use spanvm_capacity::{Limits, Needs};
 use spanvm_control::folder;
 use spanvm_disk::{Export, RunId};
 use spanvm_forward::{Forward, Reach};
-use spanvm_job::{Job, Request, Setup, Unreadable, Workdir, printable, resolve};
+use spanvm_job::{Job, Place, Request, Setup, Unreadable, Workdir, printable, resolve};
 use spanvm_membership::Shape;
 use spanvm_units::MIN_COPIES;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::launch::Launch;
 use crate::cluster::local::LocalNodes;
@@ -152,7 +154,7 @@ impl RunOptions {
     /// The same options, with the `--workdir` and the servers in their request, and any image that has the container.
     pub(crate) fn surveyed(&self) -> Result<Self, Error> {
         let mut options = self.clone();
-        let image = self.machine.image.clone().or_else(|| self.machine.kernel.is_none().then(default_image));
+        let image = self.image();
         if let Some(opened) =
             self.request.container.as_ref().zip(image).and_then(|(it, image)| containers::opened(it, &image))
         {
@@ -176,17 +178,54 @@ impl RunOptions {
         printable(self.request.command.join(" ".as_ref()).as_bytes())
     }
 
-    /// Whether an earlier run is of this job, so that its results are those that the user now wants.
-    pub(crate) fn is_of(&self, state: &StateFolder, run: &Run) -> Result<bool, Error> {
-        let resolved = |path: &Option<PathBuf>| path.as_deref().and_then(|it| resolve(it).ok());
-        let was_given = |path: &&Path| path::absolute(path).is_ok_and(|it| run.given.contains(&it));
-        let workdir =
-            run.shares.last().filter(|_| Job::has_workdir(&state.job())).map(|it| it.source.clone());
-        Ok(run.command == self.command_for_people()
-            && (run.detached || !self.detach)
-            && self.request.given_paths()?.iter().all(was_given)
-            && [&self.request.out, &self.machine.disk, &self.workdir].map(resolved)
-                == [&Job::out_folder(&state.job()), &run.disk, &workdir].map(resolved))
+    /// A digest of each thing that makes this job the one that it is, by its name. The options must not be [surveyed](Self::surveyed).
+    pub(crate) fn asked(&self) -> Result<BTreeMap<String, Digest>, Error> {
+        let Self { request, machine, .. } = self;
+        // An input may have been removed since it was copied.
+        let resolved = |path: &Path| resolve(path).unwrap_or_else(|_| path.to_owned()).into_os_string();
+        let file = |path: &Option<PathBuf>| Vec::from_iter(path.as_deref().map(resolved));
+        let places = |sources: &[&Path], words: &[PathBuf]| {
+            let place =
+                |(source, word): (&&Path, &PathBuf)| [resolved(source), Place::guest_path_of(word).into()];
+            Vec::from_iter(BTreeSet::from_iter(sources.iter().zip(words).map(place)).into_iter().flatten())
+        };
+        let sources = request.given_paths()?;
+        let (inputs, shares) = sources.split_at(request.inputs.len());
+        let mut environment = request.environment.clone();
+        environment.sort_by_key(|it| it.as_bytes().split(|&byte| byte == b'=').next().map(<[u8]>::to_vec));
+        let mount = Vec::from_iter(request.disk_path.clone().map(PathBuf::into_os_string));
+        let parts = [
+            ("COMMAND", request.command.clone()),
+            ("--env", environment),
+            ("--in", places(inputs, &request.inputs)),
+            ("--share", places(shares, &request.shares)),
+            ("--container", file(&request.container)),
+            ("--image", file(&self.image())),
+            ("--kernel", file(&machine.kernel)),
+            ("--initrd", file(&machine.initrd)),
+            ("--append", Vec::from_iter(machine.append.clone().map(OsString::from))),
+            ("--out", file(&request.out)),
+            ("--workdir", file(&self.workdir)),
+            ("--disk", [file(&machine.disk), mount].concat()),
+        ];
+        let digest = |words: Vec<OsString>| {
+            Digest(xxh3_64(&Vec::from_iter(words.iter().flat_map(|it| [it.as_bytes(), &[0]].concat()))))
+        };
+        Ok(parts.into_iter().map(|(name, words)| (name.into(), digest(words))).collect())
+    }
+
+    /// Names what an earlier run had otherwise. If there is nothing, its results are those that the user now wants.
+    pub(crate) fn difference_from(&self, run: &Run) -> Result<Option<String>, Error> {
+        if run.asked.is_empty() {
+            return Ok(Some("release of spanvm".into()));
+        }
+        let others = self.asked()?.into_iter().filter(|(name, digest)| run.asked.get(name) != Some(digest));
+        let detach = (self.detach && !run.detached).then(|| "choice of --detach".into());
+        Ok(others.map(|(name, _)| name).chain(detach).reduce(|all, name| format!("{all} and another {name}")))
+    }
+
+    fn image(&self) -> Option<PathBuf> {
+        self.machine.image.clone().or_else(|| self.machine.kernel.is_none().then(default_image))
     }
 
     /// Checks that the summary can be written, and would not take the place of the disk, an input or the job's output.
@@ -231,7 +270,13 @@ impl RunOptions {
         needs.check(&Limits::of_this_process(folder)).map_err(Error::Shortage)
     }
 
-    pub(crate) fn record(&self, id: RunId, state: &StateFolder, machine: &Machine) -> Result<Run, Error> {
+    pub(crate) fn record(
+        &self,
+        id: RunId,
+        state: &StateFolder,
+        machine: &Machine,
+        asked: BTreeMap<String, Digest>,
+    ) -> Result<Run, Error> {
         let absolute = |path: &Path| path::absolute(path).map_err(Error::file("use", path));
         let resolved = |path: &Path| resolve(path).map_err(Error::file("use", path));
         let sources = machine.sources(self.request.input_places()?);
@@ -257,6 +302,7 @@ impl RunOptions {
             grace_s: self.grace_s,
             holds_results: false,
             command: self.command_for_people(),
+            asked,
             detached: self.detach,
             exit_status: None,
             disk: self.machine.disk.as_deref().map(resolved).transpose()?,

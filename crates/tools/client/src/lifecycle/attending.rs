@@ -49,6 +49,9 @@ impl Flow {
             None => self.follow(order, owes_client).await,
         };
         self.take(Duty::StopFollowing).await?;
+        if !matches!(outcome, Ok(Outcome::Finished { .. })) {
+            self.attempt(Duty::StopServing).await;
+        }
         let is_cut_short = match &outcome {
             Ok(outcome) => matches!(outcome, Outcome::Stopped(_)),
             Err(error) => error.means_guest_is_over(),
@@ -64,7 +67,7 @@ impl Flow {
         }
         self.attempt(Duty::ClosePorts).await;
         match outcome {
-            Ok(outcome) => self.act_on(outcome, owes_client).await,
+            Ok(outcome) => self.act_on(outcome, owes_client, order.is_some()).await,
             Err(error) if error.means_guest_is_over() || !has_started => Err(self.fail(error).await),
             // Trouble here, such as a full disk, is no reason to throw away days of the guest's work.
             Err(error) => {
@@ -130,14 +133,7 @@ impl Flow {
                 (Ok(Event::DetachKey), _) => return Ok(Outcome::Detached(0)),
                 (Ok(Event::ReaderGone(stream)), _) => stopping.handle_reader_gone(stream).await?,
                 (Ok(Event::NodesBack), Some(_)) => self.take(Duty::FollowOn(false)).await?,
-                (Ok(Event::NodesBack), None) => {
-                    let resumed = self.bring_back().await;
-                    failed_resumes = if resumed.is_ok() { 0 } else { failed_resumes + 1 };
-                    if let Err(error) = resumed {
-                        self.say(error).await;
-                    }
-                    self.take(Duty::FollowOn(failed_resumes < RESUMES)).await?;
-                }
+                (Ok(Event::NodesBack), None) => self.handle_nodes_back(&mut failed_resumes).await?,
                 (Ok(_), _) => out_of_turn(),
                 (Err(error @ Error::StoppedElsewhere), _) => {
                     self.say(error).await;
@@ -154,9 +150,18 @@ impl Flow {
         }
     }
 
-    async fn act_on(&mut self, outcome: Outcome, owes_client: bool) -> Result<u8, Error> {
+    async fn handle_nodes_back(&self, failed_resumes: &mut u32) -> Result<(), Error> {
+        let resumed = self.bring_back().await;
+        *failed_resumes = if resumed.is_ok() { 0 } else { *failed_resumes + 1 };
+        if let Err(error) = resumed {
+            self.say(error).await;
+        }
+        self.take(Duty::FollowOn(*failed_resumes < RESUMES)).await
+    }
+
+    async fn act_on(&mut self, outcome: Outcome, owes_client: bool, is_stop: bool) -> Result<u8, Error> {
         match outcome {
-            Outcome::Finished { status, reported } => self.finish(status, reported).await,
+            Outcome::Finished { status, reported } => self.finish(status, reported, is_stop).await,
             Outcome::Stopped(status) => {
                 let grounds = Grounds::of(self.ask(Question::IsForced).await?);
                 self.end(status, grounds).await.map(|()| status)
@@ -169,11 +174,7 @@ impl Flow {
                 self.say(format!("the guest runs on: {}", self.command("attach"))).await;
                 Ok(status)
             }
-            Outcome::Suspended => {
-                self.settle().await?;
-                self.say(format!("the guest is suspended: {}", self.command("resume"))).await;
-                Ok(SUSPENDED)
-            }
+            Outcome::Suspended => self.leave_suspended().await,
             Outcome::HandedOver => {
                 self.take(Step::StartBackgroundClient).await?;
                 let advice = format!("the job runs on in {}", self.folder.display());
@@ -182,10 +183,70 @@ impl Flow {
         }
     }
 
+    async fn leave_suspended(&mut self) -> Result<u8, Error> {
+        self.settle().await?;
+        self.say(format!("the guest is suspended: {}", self.command("resume"))).await;
+        Ok(SUSPENDED)
+    }
+
+    /// Returns the signal that has cut it short, if one has.
+    async fn save_memory_files(&mut self) -> Result<Option<i32>, Error> {
+        let (mut failed_resumes, mut has_resumed) = (0, false);
+        loop {
+            match self.call(Duty::SaveMemoryFiles).await? {
+                Event::Done => break,
+                Event::Signal(signal) => return Ok(Some(signal)),
+                Event::NodesBack => self.handle_nodes_back(&mut failed_resumes).await?,
+                _ => out_of_turn(),
+            }
+            has_resumed = true;
+        }
+        if has_resumed {
+            self.note_last_view().await;
+        }
+        Ok(None)
+    }
+
+    /// Leaves a guest that has the only copy of its `/dev/shm` to the next client. `cause` is a signal or an error.
+    async fn leave_unsaved(&mut self, cause: Result<i32, Error>) -> Result<u8, Error> {
+        self.attempt(Duty::Leave).await;
+        let _ = self.save(|run| run.last_view = None).await;
+        let (tries, gives_up) = (self.command("attach"), self.command("stop"));
+        let advice = format!(
+            "the guest waits with the only copy of its /dev/shm: {tries} saves that, and {gives_up} ends the guest even if it cannot"
+        );
+        match cause {
+            Ok(signal) => {
+                self.attempt(Step::Log(Entry::Detached)).await;
+                self.say(advice).await;
+                Ok(signal_status(signal))
+            }
+            Err(Error::Suspended(_)) => self.leave_suspended().await,
+            Err(error @ Error::Displaced) => Err(error),
+            Err(error) => {
+                self.attempt(Step::Log(Entry::Failed { error: error.to_string() })).await;
+                Err(error.with_advice(advice))
+            }
+        }
+    }
+
     /// Ends a run whose guest has done its work. The root disk is freed only if the job has succeeded and left nothing there to want.
-    async fn finish(&mut self, status: u8, reported: u8) -> Result<u8, Error> {
+    async fn finish(&mut self, status: u8, reported: u8, is_stop: bool) -> Result<u8, Error> {
         let Event::Results(shortfall, verdict) = self.call(Duty::Judge).await? else { out_of_turn() };
-        let saved = if verdict == Verdict::Free { Ok(()) } else { self.take(Duty::SaveMemoryFiles).await };
+        let saved = if verdict == Verdict::Free { Ok(None) } else { self.save_memory_files().await };
+        self.attempt(Duty::StopServing).await;
+        let gives_up = |error: &Error| match error {
+            Error::Ended | Error::StoppedElsewhere => true,
+            Error::Suspended(_) | Error::Displaced => false,
+            error => is_stop || error.means_guest_is_over(),
+        };
+        let saved = match saved.transpose() {
+            None => Ok(()),
+            Some(Err(error)) if gives_up(&error) => {
+                Err(error.with_advice("so what the command left in /dev/shm is lost".into()))
+            }
+            Some(cause) => return self.leave_unsaved(cause).await,
+        };
         let summary = saved.and(self.take(Duty::GiveSummary).await);
         let has_gap = self.ask(Question::HasGap).await? && !planted("unheeded-gap");
         // Whoever attaches to a detached job learns only what is on record.

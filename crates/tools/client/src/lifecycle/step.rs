@@ -152,7 +152,7 @@ pub(crate) enum Duty {
     CloseOutput(StreamId),
     /// Answers whether the callers of forwarded ports have taken their last bytes.
     AwaitCallers,
-    /// Gives back the terminal, and serves no more shared files.
+    /// Gives back the terminal.
     StopFollowing,
     /// Readies the input and the pipes for the next client.
     Leave,
@@ -160,8 +160,11 @@ pub(crate) enum Duty {
     ClosePorts,
     /// Gives the job's [`Event::Results`], and tells the user of what has not left the guest.
     Judge,
-    /// Fetches any files that the job has left in `/dev/shm`, to be kept with its root disk.
+    /// Fetches any files that the job has left in `/dev/shm`, to be kept with its root disk. An [`Event::Signal`] or
+    /// [`Event::NodesBack`] may come first, and asking again then goes on with it.
     SaveMemoryFiles,
+    /// Answers no more requests for shared files.
+    StopServing,
     GiveSummary,
     /// A guest that takes its job for a success syncs its root disk only as it powers off.
     AwaitPowerOff,

@@ -5,12 +5,13 @@ use serde_json::{Map, Value, json};
 use super::run::Run;
 
 /// The fields that came after format version 1, each with what its absence means. One that may be `null` needs no entry.
-fn later_fields() -> [(&'static str, Value); 4] {
+fn later_fields() -> [(&'static str, Value); 5] {
     [
         ("is_witnessed", json!(false)),
         ("inputs", json!([])),
         ("is_proven_over", json!(false)),
         ("reaches", json!([])),
+        ("asked", json!({})),
     ]
 }
 

@@ -1,5 +1,6 @@
 //! A run's one durable record, which is `run.json` in its state folder. Only the [machine](crate::lifecycle) changes it.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
@@ -26,6 +27,8 @@ pub(crate) struct Run {
     pub has_job: bool,
     /// The job's command on one line, for people.
     pub command: String,
+    /// A digest of the command, and of each flag that bears on its results. It is empty up to format version 3.
+    pub asked: BTreeMap<String, Digest>,
     /// Whether the job's output goes to logs in the folder, whoever its client is.
     pub detached: bool,
     pub exit_status: Option<u8>,
@@ -88,7 +91,7 @@ pub(crate) struct LocalSettings {
     pub added_round_trip: Duration,
 }
 
-/// A hash of a file's content, which is the same wherever it has holes.
+/// A hash of some words, or of a file's content, which is the same wherever it has holes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Digest(pub u64);
 

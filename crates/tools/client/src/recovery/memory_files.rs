@@ -15,23 +15,28 @@ use crate::cluster::target::Target;
 use crate::cluster::visit::Visit;
 use crate::{Error, StateFolder, Subject, say};
 
-pub(crate) const PATH: &str = "/dev/shm";
+const PATH: &str = "/dev/shm";
+/// The `mode` of a fetch that leaves out links to shared files, which the host has already.
+const SPARES_SHARES: u32 = 1;
 
 fn files(state: &StateFolder) -> [PathBuf; 2] {
     ["shm", "shm.partial"].map(|name| state.streams().join(name))
 }
 
-/// Fetches them from the guest, durably, unless an earlier client has.
+pub(crate) fn are_saved(state: &StateFolder) -> bool {
+    files(state)[0].exists()
+}
+
+/// Fetches them from the guest, durably.
 pub(crate) fn save(state: &StateFolder) -> Result<(), Error> {
     let [whole, partial] = files(state);
-    if whole.exists() {
-        return Ok(());
-    }
     let failed = Error::file("write", &partial);
     let fetch = || {
         let mut visit = Visit::open(&Target::find(&Subject::State(state.clone()))?, None)?;
         let mut file = BufWriter::new(File::create(&partial).map_err(&failed)?);
-        visit.send(&Record { name: PATH.as_bytes(), ..Record::new(Kind::Fetch) }.encode());
+        visit.send(
+            &Record { name: PATH.as_bytes(), mode: SPARES_SHARES, ..Record::new(Kind::Fetch) }.encode(),
+        );
         loop {
             match visit.receive()? {
                 Record { kind: Kind::Exit, .. } => break,

@@ -124,6 +124,7 @@ impl World {
             keys: "".into(),
             has_job,
             command: String::new(),
+            asked: Default::default(),
             detached: has_job && random.random_ratio(1, 4),
             exit_status: None,
             grace_s: 1,
