@@ -155,3 +155,41 @@ These ran in turn with 560f235c. **Two jobs with a hub have become slower,** and
 2. **abyss's loading** takes 176 s. Its first 49 are mostly waits for the kernel, its filter has one home, and the trials still gather it on owned lines.
 3. **idba's vCPUs are idle for a third of the job.** Between rounds of counting one thread writes the table out, and the walk, the bubbles and the index take 128 s for a tenth of the instructions.
 4. **The counter** runs for a third of its vCPUs' time. They wait 27% for the guest's kernel, and 21% for batches and votes.
+
+## At dfcddb36, with heaps, turns and bounces
+
+The same shape and command, once each. **The host withheld 7% of the machine's time during these two jobs,** and under 1% during the others below. We do not know how much of their loss against the earlier runs is that, and how much the later changes.
+
+| Seconds | QEMU | The floor | 9d9c6202 | Earlier the same day, on part of the changes | dfcddb36 | Busiest node | Beyond the cap, MiB |
+|---|---|---|---|---|---|---|---|
+| abyss | 120 | 116 | 604 | [341](heaps-and-turns.md) | **429,** with 99.94% of the genome's 31-mers and 31 others | 0.12 | 181 |
+| idba | 161 | 128 | 538 | [506](lone-tables.md) | **Stopped at 680,** with 424 of about 430 G done | 0.20 | |
+
+| Phase | From, s | G | MIPS | Half, 90% and all nodes done, s | Host cores: computing, and in the kernel | The vCPUs' time up to the 90%, in % | Why the last was last |
+|---|---|---|---|---|---|---|---|
+| abyss: the start of loading | 5 | 17 | 432 | 40, 40, 40 | 13, 6 | votes 27, running 19, batches 16, kernel's pages 13 | |
+| Loading | 45 | 78 | 494 | 155, 157, 157 | 15, 7 | idle 33, running 18, votes 18, kernel's pages 10 | |
+| Its end, and copying the filter, as the sum of four rows | 203 | 25 | 570 | | 11 to 16, 6 to 8 | idle 20 to 73, running 12 to 27 | |
+| Extending, as the sum of four rows | 247 | 132 | 1,220 | | 15 to 17, 8 | running 26 to 35, idle 12 to 25 | |
+| The rest of that, and checking | 355 | 155 | 2,109 | 67, 73, 74 | 16, 7 | running 35, idle 14, a core 11, busy homes 10 | Kernel's pages |
+| idba: reading and counting, mostly gathered | 0 | 92 | 1,158 | | 7, 4 | idle 29 to 59, a core 23 to 48 | |
+| Counting, as the sum of three rows | 80 | 142 | 865 | | 11 to 15, 6 to 8 | running 21 to 30, idle 20 to 31, batches 8 to 21 | |
+| Reading back, and refreshing | 244 | 10 | 248 | 36, 39, 39 | 12, 7 | idle 42, running 19, batches 15 | |
+| The second pass | 283 | 72 | 605 | 111, 116, 119 | 13, 6 | running 32, batches 24, kernel's pages 10, votes 10 | It was running |
+| Walking | 412 | 21 | 257 | 66, 66, 82 | 16, 12 | single lines 42, owned lines 14, a core 13 | Seven times the work |
+| Bubbles and the index | 494 | 23 | 250 | | 9, 5 | spinning 11 to 52, idle 7 to 71 | |
+| Aligning | 585 | 59 | 656 | 89, 90, 90 | 18, 8 | running 44, batches 22, single lines 9 | |
+
+| Seconds | 9d9c6202 | Now | |
+|---|---|---|---|
+| The counter, tight, at 5ab5bcb7 | 25.1, 23.0, 21.6 | 20.4, 17.9, 20.5 | In turn with 51.6, 49.2 and 51.0 for the commit before, whose input [was not cached](data-in-and-out.md) |
+| bwa | 80.1 | **168.3** | 10.3 times one machine. It took 90.3 at c99a6d54. |
+| xz | 12.6 | 8.9 | 1.6 times one machine |
+| The build | | 21.4 | 2.5 times one machine |
+
+### What stands in the way
+
+1. **bwa has become twice as slow,** on a quiet host, and we have no timeline of that run. Three later rules keep vCPUs spread or start renting sooner: 68b22af8, 1dc29cfe and 9b522be9. None was timed on it with ten nodes.
+2. **abyss's loading** is half of the job, at 500 MIPS. Its filter has one home, and a third of the vCPUs idle behind the reader.
+3. **idba's second pass** ran at 605 MIPS here, and at 1,331 at 9d9c6202, with 19 busy cores for 28. That needs a run on a quiet host before anything else.
+4. **idba's walk, bubbles and index** take 146 to 173 s for a tenth of its instructions.
