@@ -187,6 +187,15 @@ The same shape and command, once each. **The host withheld 7% of the machine's t
 | xz | 12.6 | 8.9 | 1.6 times one machine |
 | The build | | 21.4 | 2.5 times one machine |
 
+These ran in turn with 560f235c, at 07cf3845 and with a hub. Every answer was checked.
+
+| Seconds | 560f235c | Now | |
+|---|---|---|---|
+| idba on *H. pylori* | 100.2, 89.6, 84.8 | 98.7, 82.9, 86.0 | As fast as before. Nodes were 119 to 130 MiB beyond their cap, and had been 163 to 188. |
+| minia on *E. coli* | 138.7 | 145.7 | It spent 36 s on owned lines. It took 121.2 at 5ab5bcb7, with none. |
+| The counter, and with a node killed and replaced | | 15.7, 19.2 | The digest was right, but one node spilled 4 MiB, which the benchmark refuses. |
+| idba on *H. pylori*, without and with a redo log | | 81.7, 88.6 | `durable_cost` is 1.08, from one pair. |
+
 ### What stands in the way
 
 1. **bwa has become twice as slow,** on a quiet host, and we have no timeline of that run. Three later rules keep vCPUs spread or start renting sooner: 68b22af8, 1dc29cfe and 9b522be9. None was timed on it with ten nodes.
