@@ -44,3 +44,6 @@ wherever a parity is to spare. Its worst waits were 3.1 and 2.4 s. No test yet b
 A cluster whose nodes have unequal cores can still move the vCPUs away from the devices.
 
 **A further cost.** A loaded host counts as a slow link, and now and then [one whose cores are merely shared does too](shared-cores-taken-for-a-slow-link.md).
+
+**It is not gone.** In a whole run of the tests at 07cf3845, on seed 658588, vCPU 0 stood still for 6.1 s after one node's power cut. Three runs of nearly the same code had worst waits of 3.7, 3.9 and 4.6 s.
+That record has not been examined. Since [programs get lines behind slow links](../slow-tables.md), a vCPU that has fallen behind there no longer falls back to pages, which is one thing to rule out. The script stays in the gate.
