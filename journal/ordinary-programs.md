@@ -71,3 +71,15 @@ So the kernel stays spread, and steering still moves all vCPUs, by trial. Lendin
 | The build | 9.0 | not timed | 38.8 | 4.3 | 2.5 |
 
 In that build bwa aligned at 10,000 MIPS while it was spread, and at 5,500 gathered. The compilers ran at 9,000 to 14,500 spread, and at 1,500 gathered.
+
+## Why bwa then took 168 s
+
+A trace of every tally, on ten nodes of three cores, showed it. One run took 55 s. The next did 304 G of 423 in 41 s, and then stayed at 700 to 1,400 MIPS until it was stopped at 75 s.
+
+Its heaps had been called [dear to one node](heaps-and-turns.md), since the nodes rented for 1.5 s on end. But they fetched only a line for every 100,000 instructions, and 13 vCPUs of 20 waited for pages that rivals had taken.
+A dear table is never gathered for a trial. So the thread that prints, and frees what all others have allocated, undid their chunks for as long as it had work, and that kept the nodes renting. Gathered, that phase does 5,500 MIPS.
+
+A table now becomes dear by the line only if one is fetched for every 4,000 instructions. abyss's loading fetches one for about every 800.
+
+The same trace shows what is left. Alignment does 15,000 to 20,000 MIPS while it is spread. But for the first 3 to 4 s of most batches the printing thread is still freeing the last, every trial of spreading does under 450 MIPS, and so the vCPUs stay gathered.
+That thread has a twenty-first of three cores there. Running it first would end the fight sooner, but nothing tells which vCPU undid the others' chunks.

@@ -34,6 +34,8 @@ const LONGEST_STALL: u64 = 4 * SECOND / 5;
 const QUIET: u64 = 5 * SECOND;
 /// A page that a cut sends home costs its node more than twice so many instructions.
 const INSTRUCTIONS_PER_WRITTEN_PAGE: u64 = 2_000;
+/// A table is used by the line if one is fetched for every so many. Threads that only fight for their heaps fetch far fewer.
+const INSTRUCTIONS_PER_LINE: u64 = 4_000;
 /// That is longer than a trial takes to show that a table is cheap on one node.
 const DEAR_BEFORE_SPREADING: u64 = 3 * SECOND / 2;
 const DEAR_FOR: u64 = 20 * SECOND;
@@ -78,7 +80,9 @@ impl Dearness {
             window.instructions < window.written_pages.saturating_mul(INSTRUCTIONS_PER_WRITTEN_PAGE);
         let uses_lines = window.relies_on_lines && window.is_busy_with_lines && !window.has_hub && !fights;
         let is_in_use = window.rented_pages > 0 && window.may_fit_one_node() && (rewrites || uses_lines);
-        self.evidence = match is_in_use && window.lacks_cores() {
+        let is_dense =
+            rewrites || window.instructions < window.fetched_lines.saturating_mul(INSTRUCTIONS_PER_LINE);
+        self.evidence = match is_in_use && is_dense && window.lacks_cores() {
             true => DEAR_BEFORE_SPREADING.min(self.evidence.saturating_add(window.elapsed)),
             false => self.evidence.saturating_sub(window.elapsed),
         };

@@ -124,13 +124,14 @@ fn and_they_stay_so_until_they_keep_its_cores_busy() {
 fn a_table_that_is_dear_to_one_node_spreads_them_until_it_has_long_been_quiet() {
     let small = Tally { rented_pages: 1200, active: 20 * WINDOW_TICKS, ..busy() };
     let rewritten = Tally { written_pages: 100_000, is_busy_with_lines: false, ..small };
-    let rented = Tally { relies_on_lines: true, ..small };
+    let rented = Tally { relies_on_lines: true, fetched_lines: 100_000, ..small };
     for cheap in [
         small,
         Tally { active: WINDOW_TICKS, ..rewritten },
         Tally { rented_pages: 0, ..rewritten },
         Tally { is_link_slow: true, ..rewritten },
         Tally { has_hub: true, ..rented },
+        Tally { fetched_lines: 1_000, ..rented },
         Tally { instructions: 1_000_000, ..rented },
     ] {
         assert_eq!(next_change(&mut FarSteering::default(), cheap), None);
