@@ -5,6 +5,7 @@
 //! system's clock, or through a mapping whose pages are dirty already. Either way the path then gets another node.
 
 use std::io;
+use std::os::fd::AsRawFd;
 use std::path::Path;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
@@ -214,8 +215,8 @@ impl SharedFiles {
     }
 }
 
-/// Sees to it that any later change of a file moves its times, and says whether it has. Once the tick of its last change is over, a write does.
-/// So does a store to a mapping, once the page has been written back.
+/// Sees to it that any later change of a file moves its times, and says whether it has. Once the tick of its last change is over, a new
+/// write does, and so does the first store to a new mapping. One that is under way has moved them already.
 fn settle(file: &File, metadata: &Metadata) -> bool {
     let tick = if metadata.ctime_nsec() == 0 { COARSE_TICK } else { FINE_TICK };
     let is_written_back =
@@ -224,6 +225,18 @@ fn settle(file: &File, metadata: &Metadata) -> bool {
         return false;
     }
     std::thread::sleep(tick);
-    // A write moves the times only as it begins. A search for a hole waits for the file's lock, and so for a write that is under way.
-    rustix::fs::seek(file, rustix::fs::SeekFrom::Hole(metadata.len() - 1)).is_ok() && file.sync_data().is_ok()
+    has_no_writer(file)
+}
+
+/// Linux leases a file for reading only while nobody has it open or mapped for writing. It refuses another user's file too, and
+/// a file server may refuse any.
+fn has_no_writer(file: &File) -> bool {
+    const F_SETSIG: i32 = 10;
+    #[allow(unsafe_code)]
+    // SAFETY: the descriptor is open, and these commands take an integer.
+    let set = |command, value: i32| unsafe { libc::fcntl(file.as_raw_fd(), command, value) } == 0;
+    // A writer that comes before the lease is given back raises a signal, which must be one that is ignored.
+    set(F_SETSIG, libc::SIGURG)
+        && set(libc::F_SETLEASE, libc::F_RDLCK)
+        && set(libc::F_SETLEASE, libc::F_UNLCK)
 }
