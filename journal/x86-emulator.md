@@ -56,4 +56,16 @@ If a narrower store changes the second part between the two, the program dies of
 
 With `QEMU_CPU=max` a program may take an aligned 16-byte load for atomic, and QEMU makes that so only among its own threads.
 
+Looked at again, none of these was taken. SIGBUS only where both parts change would still end every counter that carries into its second line, and a child that dies so leaves its parent a wrong count.
+`amocas.q` could serve the 16-byte load, but not on a mapping that is only readable, and it would dirty the pages of a mapped file.
+
+## What else is missing
+
+| | |
+|---|---|
+| `sched_getcpu` always gave 0 | Mended: QEMU's vDSO now asks Linux (`x86-is-always-on-cpu-0`). |
+| `popen` fails with `ENOMEM` beside mappings that exceed the guest's memory | QEMU makes `vfork` a `fork`, which Linux refuses for those. Open. |
+| `set_mempolicy`, `mbind`, `io_setup` and `io_uring_setup` give `ENOSYS` | Open. Passing the first two on would let programs move pages between nodes, which no job was timed with. |
+| A RISC-V program's `sysconf` gives a cache line 0 bytes, where an x86-64 one gets 64 | The device tree has no caches. Linux would build its scheduler's domains from them, so they need timing first. Open. |
+
 **Tests,** in `tests/defects/programs`: `x86-atomics-tear`, `x86-atomics-lose-updates`, `x86-wide-atomics-lose-updates`, `x86-advice-is-dropped`, `x86-dead-owner-keeps-its-lock` and `x86-ended-thread-keeps-its-lock`.
