@@ -106,8 +106,10 @@ fuzzers: toy
 	cargo build --manifest-path fuzz/Cargo.toml
 	fuzz/try
 
+# The tests and the planted program. Built apart, they would differ in their libraries' features, and many crates would be compiled twice.
 test-programs: packages
-	cargo test --locked --workspace --no-run
+	cargo build --locked --workspace --all-targets
+	install -D target/debug/spanvm target/planted/spanvm
 
 # tests/README.md has the stages. `tests/run STAGE` runs one again.
 test: packages
