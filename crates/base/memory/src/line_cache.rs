@@ -47,14 +47,7 @@ pub mod tag {
     /// What says whose way it is.
     pub(super) const NAME: u64 = TAKEN | (READ - 1);
 
-    /// A mark that has been [drained](LineCache::drain_marks) moves up so far, within its byte.
-    pub(super) const DRAINED_SHIFT: u32 = 1;
-
     const _: () = assert!(FORESEEN < USED);
-
-    pub(super) fn or_drained(mark: u64) -> u64 {
-        mark | mark << DRAINED_SHIFT
-    }
 
     pub(crate) fn line(tag: u64) -> LineNumber {
         LineNumber(tag % READ)
@@ -198,17 +191,6 @@ impl LineCache {
         })
     }
 
-    /// Hands over the lines that the hart has used since the last call, and how. [`Self::is_used`] and [`Self::is_written`]
-    /// still know, but [`Self::clean`] and [`Self::revoke`] do not, so this is only for lines that never go home.
-    pub fn drain_marks(&mut self, mut take: impl FnMut(LineNumber, Access)) {
-        self.revise();
-        for (way, tag) in self.tags().filter(|(_, tag)| tag & tag::USED != 0) {
-            let marks = tag & (tag::USED | tag::WRITTEN);
-            take(tag::line(tag), if marks == tag::USED { Access::Read } else { Access::Write });
-            self.tag(way).store(tag & !marks | marks << tag::DRAINED_SHIFT, Relaxed);
-        }
-    }
-
     /// Frees every way.
     pub fn clear(&mut self) {
         self.taken_ways().for_each(|way| self.free(way));
@@ -237,12 +219,12 @@ impl LineCache {
 
     /// Whether the hart has used a line, if the line has a way.
     pub fn is_used(&self, line: LineNumber) -> Option<bool> {
-        Some(self.search(line)?.1 & tag::or_drained(tag::USED) != 0)
+        Some(self.search(line)?.1 & tag::USED != 0)
     }
 
     /// Whether the hart has written a line.
     pub fn is_written(&self, line: LineNumber) -> bool {
-        self.search(line).is_some_and(|(_, tag)| tag & tag::or_drained(tag::WRITTEN) != 0)
+        self.search(line).is_some_and(|(_, tag)| tag & tag::WRITTEN != 0)
     }
 
     /// Every line that has a way.

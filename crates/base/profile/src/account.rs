@@ -18,7 +18,7 @@ pub enum Awaited {
     Vote,
     /// A home that was too busy to vote.
     BusyHome,
-    /// Lines that it will own, or a scout's report of them.
+    /// Lines that it will own.
     OwnedLines,
     /// Any memory, in the guest's kernel.
     KernelPage,

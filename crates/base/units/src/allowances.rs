@@ -33,17 +33,6 @@ pub const PEEKED_PER_OWNED_LINE: usize = 4;
 /// See [`PEEKED_PER_OWNED_LINE`].
 pub const TLB_ENTRIES_PER_CHUNK_ENTRY: usize = 2;
 
-/// How many scouts a guest can use: one for each of its busy threads.
-pub fn useful_scouts(vcpus: usize) -> usize {
-    vcpus * 5 / 4 + 1
-}
-
-/// How many of them one node may run.
-pub fn scouts_per_node(budget_bytes: usize) -> usize {
-    const BUDGET_PER_SCOUT: usize = 32 << 20;
-    (budget_bytes / BUDGET_PER_SCOUT).clamp(4, 64)
-}
-
 /// No window of output is ever larger.
 pub const MOST_OUTPUT_WINDOW_BYTES: usize = 32 << 20;
 

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub use allowances::{
     MOST_OUTPUT_WINDOW_BYTES, PEEKED_PER_OWNED_LINE, TLB_ENTRIES_PER_CHUNK_ENTRY, compression_table_bytes,
-    line_cache_lines, output_window_bytes, scouts_per_node, translated_code_bytes, useful_scouts,
+    line_cache_lines, output_window_bytes, translated_code_bytes,
 };
 pub use check::Violation;
 pub use fill::Fill;

@@ -140,7 +140,7 @@ static long scatter(struct vcpu *me) {
     return 1;
 }
 
-// Calls a function in user mode, where it can have a scout. Some vCPUs pass for one thread.
+// Calls a function in user mode. Some vCPUs pass for one thread.
 long as_program(struct vcpu *me, long (*function)(struct vcpu *));
 __asm__("as_program: addi sp, sp, -16; sd ra, 0(sp); csrrw t0, sie, zero; sd t0, 8(sp)\n"
         "   ld tp, 0(a0); andi tp, tp, 7; lla t0, 2f; csrw stvec, t0; lla ra, 1f\n"

@@ -62,10 +62,8 @@ pub struct Coverage {
     pub line_recalls: u64,
     /// Lines that were sent home at a cut, and kept.
     pub line_write_backs: u64,
-    /// Trips of scouts.
-    pub scout_trips: u64,
-    /// What they reported, and the real thread came to.
-    pub scout_findings: u64,
+    /// Instructions that were run only to find lines.
+    pub runahead_instructions: u64,
     /// Chunks that committed, and were replayed.
     pub chunks: u64,
     /// Of those, the ones that changed a near page.
@@ -234,8 +232,7 @@ impl std::ops::AddAssign for Coverage {
         self.word_handovers += other.word_handovers;
         self.line_recalls += other.line_recalls;
         self.line_write_backs += other.line_write_backs;
-        self.scout_trips += other.scout_trips;
-        self.scout_findings += other.scout_findings;
+        self.runahead_instructions += other.runahead_instructions;
         self.chunks += other.chunks;
         self.near_chunks += other.near_chunks;
         self.drifted_chunks += other.drifted_chunks;

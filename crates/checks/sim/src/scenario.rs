@@ -105,7 +105,7 @@ pub enum Work {
     Sweeping,
     /// As `contended`, with the same sweeps.
     ContendedSweeping,
-    /// As `mixed`, with a program that counts at random in a table, which reaches scouts.
+    /// As `mixed`, with a program that counts at random in a table, which reaches deep runahead.
     Scattering,
     /// As `mixed`, with new memory that is cleared and now and then written, which reaches leases.
     Clearing,
@@ -286,7 +286,7 @@ impl Scenario {
                 halts_on_error: true,
             });
         }
-        // On the slowest network the other steps leave little time, and a node fetches few lines and so sends few scouts.
+        // On the slowest network the other steps leave little time, and a node fetches few lines.
         let most_scattered: u64 = match work {
             Work::Scattering if latency < Duration::from_millis(4) => 400,
             Work::Scattering => 20,

@@ -146,8 +146,7 @@ impl World {
             self.coverage.crossing_loans += counts.get(Count::CrossingLoans);
             self.coverage.line_recalls += counts.get(Count::LineRecalls);
             self.coverage.line_write_backs += counts.get(Count::LineWriteBacks);
-            self.coverage.scout_trips += counts.get(Count::ScoutTrips);
-            self.coverage.scout_findings += counts.get(Count::ScoutFindings);
+            self.coverage.runahead_instructions += counts.get(Count::RunaheadInstructions);
             self.coverage.stale_chunks += counts.get(Count::StaleChunks);
             self.coverage.repeated_votes += counts.get(Count::RepeatedVotes);
             self.coverage.held_chunks += counts.get(Count::HeldChunks);

@@ -291,9 +291,9 @@ fn a_vcpu_writes_the_page_that_it_waited_for_however_many_cuts_come_first() {
 }
 
 #[test]
-fn all_of_that_holds_where_scouts_find_the_lines() {
+fn all_of_that_holds_where_runahead_finds_the_lines() {
     let coverage = by_lines(0..40, LineUse::Eager, Work::Scattering, Cores::Unequal, Frames::Plenty);
-    assert!(coverage.scout_trips > 100 && coverage.scout_findings > 1000, "{coverage:?}");
+    assert!(coverage.runahead_instructions > 100_000 && coverage.line_handovers > 1000, "{coverage:?}");
 }
 
 #[test]

@@ -132,10 +132,10 @@ fn play(
         // On a slow host, every fault could be over before the table has outgrown a cache.
         if turn + 1 == seed % 2 + plan.len() as u64
             && scenario.workload == Workload::CountingLinux
-            && scenario.paths.contains(&"scout_findings")
+            && scenario.paths.contains(&"runahead_instructions")
         {
-            let has_scouted = || reach_of(scenario, &recorder.entries()).has("scout_findings");
-            nemesis.await_status("a scout to find a line", has_scouted)?;
+            let has_run_ahead = || reach_of(scenario, &recorder.entries()).has("runahead_instructions");
+            nemesis.await_status("a vCPU to run ahead", has_run_ahead)?;
         }
         nemesis.inflict(fault)?;
     }

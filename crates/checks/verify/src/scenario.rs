@@ -233,7 +233,6 @@ pub const SCENARIOS: &[Scenario] = {
             "line_requests",
             "line_write_backs",
             "runahead_instructions",
-            "scout_findings",
         ]),
         scenario("steered-counter", SkewedLinux(33_000), CAPPED_LINUX, Listed(&[Kill, LongPause, Isolate]))
             .reaching(&["in_chunks", "stale_chunks", "gatherings"]),

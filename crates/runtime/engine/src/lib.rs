@@ -9,7 +9,7 @@
 //! | Layer | Modules | Rule |
 //! |---|---|---|
 //! | Routing | `engine`, `dispatch` | Gives each event to its owner, and routes the effects that come back. |
-//! | Owners | `memory`, `vcpus`, `checkpoint`, `devices`, `scouts` | Each keeps its state and its locks private, and never calls another. |
+//! | Owners | `memory`, `vcpus`, `checkpoint`, `devices` | Each keeps its state and its locks private, and never calls another. |
 //! | Services | `node`, `scheduler`, `backend`, `chunker`, `clock`, `gate_wait`, `wire`, `refusal`, `redo` | What any owner may use: sending, time, run queues, the CPU, and policy. |
 //!
 //! [`spanvm_sync::Level`] gives the order of all locks. Methods that take `&self` run on many threads at once. Those that
@@ -32,7 +32,6 @@ mod probe;
 mod redo;
 mod refusal;
 mod scheduler;
-mod scouts;
 mod status;
 mod turnover;
 mod vcpus;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use spanvm_membership::View;
-use spanvm_policy::{Arrangement, Crowd, Placement, Policy};
+use spanvm_policy::{Arrangement, Crowd, Policy};
 use spanvm_profile::Count;
 use spanvm_sync::Mutex;
 use spanvm_units::{
@@ -168,10 +168,6 @@ impl LocalNode {
 /// Where the vCPUs run. That is a property of the epoch, which membership knows nothing of: checkpoints are kept where the
 /// view says, and a new view starts with every vCPU where it says.
 impl LocalNode {
-    pub fn placement(&self) -> Placement {
-        self.arrangement.gathered_on
-    }
-
     pub fn is_gathered(&self) -> bool {
         self.arrangement.gathered_on.is_some()
     }

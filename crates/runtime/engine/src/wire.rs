@@ -15,7 +15,6 @@ use spanvm_policy::{Arrangement, Hint, Report};
 use spanvm_units::{Access, Epoch, GuestTime, Lane, NodeId, PAGE_BYTES, PageNumber, VcpuId, ViewId};
 use spanvm_vcpu::{Part, VcpuMessage};
 
-use crate::scouts::{ScoutMessage, Trip};
 use crate::vcpus::LoanStep;
 
 /// A checkpoint can be larger than any frame, so it travels in pieces of this size.
@@ -110,8 +109,6 @@ pub(crate) enum Message<'a> {
     LinesForHome(VcpuId, #[serde(with = "serde_bytes")] &'a [u8]),
     /// A batch of grants and recalls of lines.
     LinesForHolder(VcpuId, #[serde(with = "serde_bytes")] &'a [u8]),
-    /// About a trip of a scout.
-    Scout(Trip, ScoutMessage),
     /// From a vCPU's chunks.
     ForFarHome(VcpuId, Ticket, Ask),
     FromFarHome(VcpuId, Ticket, Answer),
@@ -224,7 +221,7 @@ impl Message<'_> {
             Self::Hint(_) => Lane::Urgent,
             Self::LinesForHome(..) | Self::LinesForHolder(..) => Lane::Pages,
             Self::ForFarHome(..) | Self::FromFarHome(..) | Self::OwnPages(_) => Lane::Pages,
-            Self::CreditWanted | Self::Credit(_) | Self::Scout(..) => Lane::Pages,
+            Self::CreditWanted | Self::Credit(_) => Lane::Pages,
             Self::Store(_, message) => message.lane(),
             Self::Marker(lane) => *lane,
         }

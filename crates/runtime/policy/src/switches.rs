@@ -25,7 +25,6 @@ heuristics! {
     Runahead "runahead" "A copy of a waiting vCPU runs on, to find its next misses",
     DeepRunahead "deep-runahead" "A vCPU that misses lines often runs far ahead, and requests them in batches",
     Sweep "sweep" "What an array of pointers leads to is requested while a lone thread goes through the array",
-    RemoteRunahead "remote-runahead" "A gathered thread's lines are found by a copy of it on another node",
     CallLoops "call-loops" "A loop of system calls takes its pages whole, and holds the rest of a buffer that stays far",
     QuietCopies "quiet-copies" "Regions of far pages that nobody writes are copied, if all of them fit",
     Bounces "bounces" "A page that bounces between a program's threads turns far by itself",

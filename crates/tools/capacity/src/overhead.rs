@@ -2,15 +2,14 @@
 //!
 //! The cache grows until the pool is full, so a pool as large as the server would have the host kill the node. This
 //! is the one formula for the rest: a node's default budget, `spanvm plan` and the checks before a run all go by it.
-//! Code, TLBs, compressed copies, lines, scouts and lanes are held to their terms by whatever allocates them. `docs/scale.md` explains each.
+//! Code, TLBs, compressed copies, lines and lanes are held to their terms by whatever allocates them. `docs/scale.md` explains each.
 
 use std::ops::RangeInclusive;
 
 use serde::Serialize;
-use spanvm_cpu::{Tlb, TlbSizes};
+use spanvm_cpu::TlbSizes;
 use spanvm_units::{
-    compression_table_bytes, line_cache_lines, output_window_bytes, scouts_per_node, translated_code_bytes,
-    useful_scouts,
+    compression_table_bytes, line_cache_lines, output_window_bytes, translated_code_bytes,
 };
 
 /// The program itself, the devices' checkpoints with their pending disk writes, and what the allocator keeps.
@@ -28,11 +27,8 @@ const MOST_HISTORY_BYTES: u64 = 256 << 20;
 const BYTES_PER_LINE: u64 = 400;
 /// A home takes back a line whatever room it has for undo. That is a delta and its entry, in each of two open epochs.
 const UNDO_BYTES_PER_LINE: u64 = 2 * 112;
-/// A scout's pages, which outlast it, and then its lines, its TLB's table, its runahead and its mail.
-const SCOUT_PAGE_BYTES: u64 = 3 << 20;
-const SCOUT_BYTES: u64 = SCOUT_PAGE_BYTES + (5 << 20);
-/// The reports of one scout that the gathered node keeps.
-const TRAIL_BYTES: u64 = 1 << 20;
+/// What a vCPU's chunks keep. Only spread vCPUs run them, so a node is taken to have a third of all.
+const CHUNKER_BYTES: u64 = 5 << 20;
 /// What policy remembers of each page, to choose between it and its lines.
 const BUDGET_PER_GRAIN_BYTE: u64 = 400;
 /// Three windows of output grow. Each is in two checkpoints, the disks' is copied for the replicas, and spare blocks take two more.
@@ -62,7 +58,7 @@ pub struct Overhead {
     pub window_bytes: u64,
     pub table_bytes: u64,
     pub line_bytes: u64,
-    pub scout_bytes: u64,
+    pub chunk_bytes: u64,
     pub output_bytes: u64,
     pub lane_bytes: u64,
     pub log_bytes: u64,
@@ -78,20 +74,16 @@ impl Overhead {
         let history_bytes = MOST_HISTORY_BYTES.min(budget_bytes / BUDGET_PER_HISTORY_BYTE);
         let packing_bytes = compression_table_bytes(budget_bytes as usize) as u64;
         let lines = (vcpus * line_cache_lines(budget_bytes as usize, vcpus)) as u64;
-        // A node runs scouts only while it has no vCPUs, and follows trails only while it has them all. With a quarter of them
-        // or fewer it may run chunks, whose 5 MiB for each vCPU then take the place of the trails.
-        let trails = useful_scouts(vcpus) as u64;
-        let scouts = trails.min(scouts_per_node(budget_bytes as usize) as u64);
         Self {
             program_bytes: PROGRAM_BYTES
                 + cores.min(vcpus + 1) as u64 * WORKER_BYTES
                 + vcpus as u64 * VCPU_BYTES,
             code_bytes: translated_code_bytes(budget_bytes as usize) as u64,
             tlb_bytes: tlbs.table_bytes() as u64,
-            window_bytes: (tlbs.window_bytes() as u64).max(scouts * Tlb::window_bytes(0) as u64),
+            window_bytes: tlbs.window_bytes() as u64,
             table_bytes: budget_bytes / BUDGET_PER_TABLE_BYTE + history_bytes + packing_bytes,
             line_bytes: budget_bytes / BUDGET_PER_GRAIN_BYTE + lines * (BYTES_PER_LINE + UNDO_BYTES_PER_LINE),
-            scout_bytes: (scouts * SCOUT_BYTES).max(scouts * SCOUT_PAGE_BYTES + trails * TRAIL_BYTES),
+            chunk_bytes: vcpus.div_ceil(3) as u64 * CHUNKER_BYTES,
             output_bytes: output_window_bytes(budget_bytes as usize) as u64 * BYTES_PER_OUTPUT_WINDOW_BYTE,
             lane_bytes: lane_bytes(budget_bytes),
             log_bytes: LOG_TAIL_BYTES + log_backlog_bytes(budget_bytes),
@@ -107,7 +99,7 @@ impl Overhead {
             + tlb_bytes
             + self.table_bytes
             + self.line_bytes
-            + self.scout_bytes
+            + self.chunk_bytes
             + self.output_bytes
             + self.lane_bytes
             + self.log_bytes

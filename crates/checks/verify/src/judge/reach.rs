@@ -34,7 +34,6 @@ const COUNTS: &[&str] = &[
     "line_recalls",
     "line_write_backs",
     "runahead_instructions",
-    "scout_findings",
     "chunks",
     "stale_chunks",
     "held_chunks",

@@ -25,7 +25,6 @@ use std::ops::RangeInclusive;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use serde::{Deserialize, Serialize};
 use spanvm_units::{Access, LineNumber, PageNumber, VcpuId};
 
 use crate::assist::{Assist, Core};
@@ -70,7 +69,7 @@ impl Default for RunaheadOptions {
 }
 
 /// Something that the real hart is likely to miss.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Want {
     /// Data, which the line or its whole page would serve.
     Line(LineNumber, Access),

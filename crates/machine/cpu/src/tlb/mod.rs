@@ -70,7 +70,6 @@ pub struct Tlb {
     code_generation: u64,
     /// A runahead's, while that runs with this TLB.
     speculation: Option<Box<Speculation>>,
-    frees_locks: bool,
     /// The virtual page in which a store of zeros was last skipped.
     pub(crate) blank_page: Option<u64>,
 }
@@ -141,7 +140,6 @@ impl Tlb {
             walks: Walks::default(),
             code_generation: 0,
             speculation: None,
-            frees_locks: false,
             blank_page: None,
         }
     }
@@ -175,15 +173,10 @@ impl Tlb {
         self.table.data.iter_mut().for_each(Window::end_era);
     }
 
-    /// Makes every lock read as free, as it does to a runahead. This is only for a hart whose memory is its own copy.
-    pub fn free_locks(&mut self) {
-        self.frees_locks = true;
-    }
-
     /// Whether locks read as free to whatever runs with this TLB now.
     #[inline]
     pub fn frees_locks(&self) -> bool {
-        self.speculation.as_ref().map_or(self.frees_locks, |speculation| speculation.frees_locks)
+        self.speculation.as_ref().is_some_and(|speculation| speculation.frees_locks)
     }
 
     /// Forgets all translated code, unless it is of this generation.

@@ -142,14 +142,6 @@ impl LineDirectory {
     pub fn rights_of(&self, line: LineNumber, of: HolderId) -> Rights {
         self.pages.get(&line.page()).map(|entry| entry.rights_of(line, of)).unwrap_or_default()
     }
-
-    /// The lines of a page of which any holder may write a word.
-    pub fn writable_lines(&self, page: PageNumber) -> impl Iterator<Item = LineNumber> {
-        let holdings = self.pages.get(&page).into_iter().flat_map(|entry| &entry.holdings);
-        let writers = holdings.filter(|holding| !holding.rights.writable.is_empty());
-        let lines = writers.fold(0u64, |lines, holding| lines | 1 << holding.position);
-        page.lines().take_while(move |_| lines != 0).filter(move |&line| lines & 1 << position_of(line) != 0)
-    }
 }
 
 /// Advances an entry, and removes it if no line is out or asked for.

@@ -20,7 +20,7 @@ use super::page_runahead::PageRunahead;
 use super::runahead::{Lookout, Phase};
 use super::shared_frames::SharedFrames;
 use super::tlbs::{Fenced, Rival, Tlbs};
-use super::{Ahead, Backend, Depth, GuestMemory, Run, Serial, Stop, Survey, observe_hart, time_slice};
+use super::{Ahead, Backend, GuestMemory, Run, Serial, Stop, Survey, observe_hart, time_slice};
 use crate::context::Context;
 use crate::probe::Clues;
 
@@ -194,13 +194,14 @@ impl Backend for Emulator {
             core.sweep(|sweep, hart, tlb, bus| sweep.handle_items(hart, tlb, bus));
         }
         let (mut exit, mut ahead) = match lookout.begin_slice(core.hart, run.lines) {
-            Phase::Real | Phase::Following => {
+            Phase::Real => {
                 (core.run_slice(advice, run.time_slice, self.kicks.len()), None)
             }
             Phase::Due => {
                 match spanvm_cpu::run_to_lock(core.hart, core.tlb, &mut core.bus, TO_LOCK_BEFORE_RUNAHEAD) {
                     Ok(()) => {
-                        (Exit::Limit, core.begin_pass(lookout, Depth::Deep).then(|| core.run_ahead(lookout)))
+                        lookout.start(core.hart);
+(Exit::Limit, Some(core.run_ahead(lookout)))
                     }
                     Err(exit) => (exit, None),
                 }
@@ -211,7 +212,7 @@ impl Backend for Emulator {
         if let Exit::Miss { page, access } = &mut exit {
             (*access, swept) = core.handle_miss(*page, *access, lookout, run.miss_instructions);
             ahead =
-                (lookout.phase == Phase::Ahead).then(|| core.run_ahead(lookout)).or(lookout.take_report());
+                (lookout.phase == Phase::Ahead).then(|| core.run_ahead(lookout));
         }
         let full_slice = core.slice_instructions();
         let clues = if run.wants_clues { gather_clues(&vcpu.hart, &tlb, exit) } else { Clues::default() };
@@ -313,12 +314,7 @@ impl<M: GuestMemory> Core<'_, M> {
                 if swept.suffices {
                     return (access, swept);
                 }
-                let lead = self.bus.memory.follow_scout(self.hart, line);
-                if let Some(depth) =
-                    miss_instructions.and_then(|cost| lookout.handle_miss(self.hart, &self.bus, lead, cost))
-                {
-                    self.begin_pass(lookout, depth);
-                }
+if let Some(cost) = miss_instructions { lookout.handle_miss(self.hart, &self.bus, cost); }
                 return (access, swept);
             }
             Advice::Delegate(_) => {
@@ -348,17 +344,6 @@ impl<M: GuestMemory> Core<'_, M> {
         let result = step(&mut sweep, self.hart, self.tlb, &mut self.bus);
         (*self.bus.sweep, self.bus.is_ahead) = (sweep, false);
         result
-    }
-
-    /// Says no if a scout does that work instead.
-    fn begin_pass(&mut self, lookout: &mut Lookout, depth: Depth) -> bool {
-        let is_local = !self.bus.memory.leave_to_scout(self.hart, depth);
-        if is_local {
-            lookout.start(self.hart)
-        } else {
-            lookout.phase = Phase::Real
-        }
-        is_local
     }
 
     fn run_ahead(&mut self, lookout: &mut Lookout) -> Ahead {

@@ -118,26 +118,6 @@ pub(crate) struct Ahead {
     pub live_passes: RangeInclusive<u64>,
 }
 
-/// How far a pass of runahead is to go.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Depth {
-    Short,
-    Deep,
-}
-
-/// What a thread's scout has to do with a miss of a line.
-#[derive(Debug)]
-pub(crate) enum Lead {
-    /// The thread has no scout.
-    None,
-    /// It has come to a report, and will miss all of this. It may be known to be past the report before.
-    Found { wanted: Vec<Want>, is_past: bool },
-    /// It is on its scout's trail, though no report has this line.
-    Followed,
-    /// It has caught up with its scout, or has gone another way.
-    Spent,
-}
-
 /// Guest memory, as one running vCPU sees it.
 pub(crate) trait GuestMemory {
     /// A page's frame, which a TLB may keep until it is revoked.
@@ -165,12 +145,6 @@ pub(crate) trait GuestMemory {
 
     /// Whether a program's miss of a line may fetch what an array of pointers leads to.
     fn may_sweep(&mut self) -> bool;
-
-    /// That miss is served by its line.
-    fn follow_scout(&mut self, hart: &Hart, line: LineNumber) -> Lead;
-
-    /// The run ends where a pass of runahead is due. Says whether a scout does that work instead.
-    fn leave_to_scout(&mut self, hart: &Hart, depth: Depth) -> bool;
 
     /// A sample of the vCPU's accesses has found it using a line that is here. Says whether its page may be here too.
     fn handle_sampled_hit(&mut self, line: LineNumber) -> bool;

@@ -9,20 +9,13 @@
 //!
 //! A short pass begins at the miss itself, so that its lines leave in one batch with the line that was missed.
 //!
-//! A vCPU whose thread has a [scout](crate::scouts) runs no pass. It stays `Real`, or waits for the scout where one is `Due`.
-//!
 //! Runahead has no effect on the guest, so all of this may be dropped at any time.
 
 use spanvm_cpu::{Bus, Hart, Runahead, RunaheadOptions, Want};
 use spanvm_memory::LineCache;
 use spanvm_units::LineNumber;
 
-use super::{Ahead, Depth, Lead};
-
-/// A wait for a scout is long, so the vCPU tries harder to reach a place where it holds no lock.
-const MISSES_BEFORE_AWAITING_SCOUT: u8 = 3;
-/// A scout's reports count as passes, with numbers that no other pass has.
-const FIRST_REPORT: u64 = 1 << 63;
+use super::Ahead;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum Phase {
@@ -35,8 +28,6 @@ pub(super) enum Phase {
     Ahead,
     /// What that has found is on its way.
     Fetching,
-    /// What a scout has reported is on its way.
-    Following,
 }
 
 /// One vCPU's runahead.
@@ -48,11 +39,6 @@ pub(super) struct Lookout {
     /// The lines that the pass and its rounds have wanted, and how many of them were wanted before the last of those.
     fetched: Vec<LineNumber>,
     earlier: usize,
-    /// How often it has missed since a pass became due.
-    overdue_misses: u8,
-    /// How many of a scout's reports it has come to, and the last, until that is requested.
-    reports: u64,
-    report: Option<Ahead>,
 }
 
 impl Lookout {
@@ -68,53 +54,22 @@ impl Lookout {
                 self.earlier = self.fetched.len();
                 if goes_on { Phase::Ahead } else { Phase::Real }
             }
-            Phase::Following => {
-                lines.inspect(|cache| cache.expect(self.fetched.iter().copied()));
-                Phase::Real
-            }
             phase => phase,
         };
         self.phase
     }
 
-    /// The vCPU must wait for a line, which costs as much as so many instructions. Returns a pass that is to begin now.
-    pub fn handle_miss(
-        &mut self,
-        hart: &Hart,
-        bus: &impl Bus,
-        lead: Lead,
-        miss_instructions: u64,
-    ) -> Option<Depth> {
+    /// The vCPU must wait for a line, which costs as much as so many instructions. A pass may begin, or become due.
+    pub fn handle_miss(&mut self, hart: &Hart, bus: &impl Bus, miss_instructions: u64) {
         let runahead = self.runahead.get_or_insert_with(|| Runahead::new(RunaheadOptions::default()).into());
-        match (lead, self.phase) {
-            (Lead::None, Phase::Due) => return Some(Depth::Deep),
-            (Lead::None, _) => match runahead.handle_miss(hart, bus, miss_instructions) {
-                Some(plan) if plan.is_deep() => self.phase = Phase::Due,
-                Some(_) => return Some(Depth::Short),
-                None => {}
-            },
-            (Lead::Found { wanted, is_past }, _) => self.follow(wanted, is_past),
-            (Lead::Followed, _) => self.phase = Phase::Real,
-            (Lead::Spent, Phase::Due) if self.overdue_misses == MISSES_BEFORE_AWAITING_SCOUT => {
-                return Some(Depth::Deep);
-            }
-            (Lead::Spent, Phase::Due) => self.overdue_misses += 1,
-            (Lead::Spent, _) => (self.phase, self.overdue_misses) = (Phase::Due, 0),
+        if self.phase == Phase::Due {
+            return self.start(hart);
         }
-        None
-    }
-
-    fn follow(&mut self, wanted: Vec<Want>, is_past: bool) {
-        (self.phase, self.reports) = (Phase::Following, self.reports + 1);
-        self.fetched.clear();
-        self.fetched.extend(wanted.iter().filter_map(Want::line));
-        let number = FIRST_REPORT + self.reports;
-        self.report =
-            Some(Ahead { instructions: 0, wanted, live_passes: number - u64::from(!is_past)..=number });
-    }
-
-    pub fn take_report(&mut self) -> Option<Ahead> {
-        self.report.take()
+        match runahead.handle_miss(hart, bus, miss_instructions) {
+            Some(plan) if plan.is_deep() => self.phase = Phase::Due,
+            Some(_) => self.start(hart),
+            None => {}
+        }
     }
 
     pub fn start(&mut self, hart: &Hart) {

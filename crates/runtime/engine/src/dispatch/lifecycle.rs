@@ -30,7 +30,6 @@ use crate::context::Context;
 use crate::devices::Devices;
 use crate::memory::{DeferredFree, LastingMemory, Memory};
 use crate::node::LocalNode;
-use crate::scouts::Scouts;
 use crate::vcpus::Vcpus;
 use crate::wire::{Message, PIECE_BYTES, Refused};
 
@@ -162,7 +161,6 @@ impl Dispatcher {
             memory: Memory::new(&node, memory, room.working_pages as usize, &pace),
             vcpus: Vcpus::new(&node),
             checkpoints: Checkpoints::new(&node, checkpoints, shards, pace, undo_pages),
-            scouts: Scouts::default(),
             devices: None,
             is_view_planned: false,
             node,
@@ -362,7 +360,6 @@ impl Dispatcher {
         if is_moving {
             self.node.move_vcpus();
             self.vcpus = Vcpus::arriving(&self.node);
-            self.scouts = Scouts::default();
             self.devices.iter_mut().for_each(|devices| devices.reschedule(&self.node));
         }
         if self.node.is_protected() {

@@ -7,7 +7,6 @@
 //! | [`slice`], [`prefetch`] | A running vCPU's dealings with memory. |
 //! | [`chunk`], [`chunk_run`], [`chunk_loop`], [`chunk_audit`] | Programs that use far pages. |
 //! | [`lending`] | Harts that run their programs away from the kernel's node. |
-//! | [`scouts`] | Remote runahead. |
 //! | [`lifecycle`] | Cuts and views, which concern every owner at once. |
 //! | [`inbox`] | Messages that belong to another view or epoch. |
 //! | [`share`] | What every owner keeps from view to view, into a snapshot and out of one. |
@@ -25,7 +24,6 @@ mod nearness;
 mod planted;
 mod prefetch;
 mod redo;
-mod scouts;
 mod share;
 mod slice;
 
@@ -52,7 +50,6 @@ use crate::memory::{Memory, TemporaryFrames};
 use crate::node::{Crossing, LocalNode};
 use crate::probe::Recording;
 use crate::scheduler::{Runner, Task};
-use crate::scouts::Scouts;
 use crate::vcpus::{Request, Vcpus};
 use crate::wire::{Message, Refused, Stamp};
 
@@ -62,7 +59,6 @@ pub(crate) struct Dispatcher {
     memory: Memory,
     vcpus: Vcpus,
     checkpoints: Checkpoints,
-    scouts: Scouts,
     /// On the one node that runs them.
     devices: Option<Devices>,
     restoring: Restoring,
@@ -168,9 +164,6 @@ impl Dispatcher {
             }
             Message::OwnPages(pages) => nearness::handle_own_pages(self, &pages),
             Message::Hint(hint) => prefetch::handle_hint(self, from, hint),
-            // A move ends every trip.
-            Message::Scout(..) if crossing == Crossing::Move => Ok(()),
-            Message::Scout(trip, message) => scouts::handle_message(self, from, trip, message),
             Message::Restore(..) => Err(Refused::Misplaced("a part that is running already")),
         }
     }
@@ -182,7 +175,7 @@ impl Dispatcher {
             return Worked::Yes;
         }
         let Some(task) = self.node.scheduler.pop(&mut worker.runner, self.guest_may_run()) else {
-            return scouts::work(self);
+            return Worked::No;
         };
         let mut end_piece = |has_more: bool| {
             self.node.scheduler.handle_piece(&mut worker.runner, has_more.then_some(task));
@@ -240,7 +233,6 @@ impl Dispatcher {
         self.memory(|memory| memory.sweep_if_due(now));
         node.policy.grains.on_time(now, node.is_gathered());
         prefetch::keep_working_set(self, now);
-        scouts::handle_time(self, now);
         let next_turn = self.memory(|memory| memory.end_due_turns(now));
         next.into_iter().chain(due_at).chain(next_turn).for_each(|time| node.cx.alarm.ring_by(time));
         due_at.is_some_and(|due| due <= now)
@@ -271,7 +263,7 @@ impl Dispatcher {
     }
 
     pub fn has_work(&self) -> bool {
-        self.node.scheduler.has_work(self.guest_may_run()) || self.scouts.posts.has_work()
+        self.node.scheduler.has_work(self.guest_may_run())
     }
 
     pub fn has_staging(&self) -> bool {

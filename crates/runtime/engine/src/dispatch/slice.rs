@@ -9,12 +9,11 @@ use spanvm_units::{Access, GuestTime, LineNumber, PageNumber, Words};
 
 use super::chunk::{Chunks, Pause};
 use super::{Dispatcher, Worked, Worker, chunk_loop, lending, prefetch};
-use crate::backend::{Backend, Depth, GuestMemory, Lead, Run, Stop};
+use crate::backend::{Backend, GuestMemory, Run, Stop};
 use crate::chunker::Chunker;
 use crate::memory::{Requester, SliceLeases, TemporaryFrames, WantedLines};
 use crate::probe::Clues;
 use crate::scheduler::Rank;
-use crate::scouts::Next;
 use crate::vcpus::{Loans, Pins, Request, VcpuState, Wait};
 use crate::wire::{Message, Step};
 
@@ -58,7 +57,7 @@ impl Slice<'_> {
         if self.state.is_in_chunk() {
             return self.run_chunk(before);
         }
-        let (mut stop, advice, awaits_scout) = self.execute(before);
+        let (mut stop, advice) = self.execute(before);
         let missed_line =
             if let Some(Advice::FetchLine(line, words)) = advice { Some((line, words)) } else { None };
         if advice == Some(Advice::Retry) {
@@ -86,10 +85,10 @@ impl Slice<'_> {
         self.update_pins(
             exit,
             cpu,
-            missed_line.is_some() || stop.ahead.is_some() || awaits_scout || awaits_lease,
+            missed_line.is_some() || stop.ahead.is_some() || awaits_lease,
         );
         let awaited = match (exit, missed_line) {
-            _ if awaits_scout || awaits_lease => {
+            _ if awaits_lease => {
                 self.state.park(Wait::Lines);
                 None
             }
@@ -142,8 +141,8 @@ impl Slice<'_> {
         exit
     }
 
-    /// Also returns the advice for a miss that ends the slice, and whether the vCPU waits for a scout instead.
-    fn execute(&mut self, cpu: Cpu) -> (Stop, Option<Advice>, bool) {
+    /// Also returns the advice for a miss that ends the slice.
+    fn execute(&mut self, cpu: Cpu) -> (Stop, Option<Advice>) {
         let (guest, slot, node) = (self.guest, self.slot, &self.guest.node);
         let VcpuState { vcpu, context, history, pins, time_slice, chunker, loans, .. } = self.state;
         let pinned = pins.instructions_left(cpu.retired);
@@ -171,13 +170,12 @@ impl Slice<'_> {
             delegated_to: None,
             chunker: chunker.as_deref_mut(),
             advice: None,
-            awaits_scout: false,
             written_pages: 0,
             own_grants: 0,
             leases: SliceLeases::default(),
         };
         let stop = node.cpus.run(run, &mut memory);
-        let SliceMemory { advice, awaits_scout, written_pages, leases, .. } = memory;
+        let SliceMemory { advice, written_pages, leases, .. } = memory;
         if let Some(page) = memory.delegated_to {
             self.state.park(Wait::Delegation { page, is_recalled: false });
         }
@@ -189,7 +187,7 @@ impl Slice<'_> {
             memory.end_leases(leases);
             memory.return_temporary_frames(&mut self.worker.temporary_frames);
         });
-        (stop, advice, awaits_scout)
+        (stop, advice)
     }
 
     /// Tells all who keep accounts.
@@ -315,7 +313,6 @@ struct SliceMemory<'a> {
     delegated_to: Option<PageNumber>,
     chunker: Option<&'a mut Chunker>,
     advice: Option<Advice>,
-    awaits_scout: bool,
     written_pages: u32,
     own_grants: u32,
     leases: SliceLeases,
@@ -412,16 +409,6 @@ impl GuestMemory for SliceMemory<'_> {
 
     fn may_sweep(&mut self) -> bool {
         self.guest.node.policy.on_line_miss(self.history)
-    }
-
-    fn follow_scout(&mut self, hart: &Hart, line: LineNumber) -> Lead {
-        self.guest.scouts.trails.handle_miss(&self.guest.node, hart, line)
-    }
-
-    fn leave_to_scout(&mut self, hart: &Hart, depth: Depth) -> bool {
-        let next = self.guest.scouts.trails.handle_due(&self.guest.node, self.slot, hart, depth);
-        self.awaits_scout = next == Next::Wait;
-        next != Next::Pass
     }
 
     fn handle_sampled_hit(&mut self, line: LineNumber) -> bool {

@@ -20,7 +20,6 @@ use super::lines::{LinesCall, WantedLines};
 use super::shard::{NOBODY, OWN_MESSAGE, OpenShard};
 use super::{Memory, Pending, Requester, Wake};
 use crate::node::LocalNode;
-use crate::scouts::{Peek, Sight, page_of};
 use crate::wire::{Claim, Coherence, Refused};
 
 const SHARDS_TRIMMED_AT_ONCE: usize = 2;
@@ -233,14 +232,6 @@ impl Call<'_> {
             return Err(Refused::Misplaced("a page with another home"));
         }
         self.change(page, |shard| shard.handle_message(from, sent_in, page, message))
-    }
-
-    pub fn answer_peek(&mut self, Peek { wanted, takes_stale }: &Peek) -> Vec<Sight> {
-        let (lines, mut sights) = (&self.memory.lines, Vec::with_capacity(wanted.len()));
-        for &want in wanted {
-            self.at(page_of(want), |shard| super::peek::look(shard, lines, want, *takes_stale, &mut sights));
-        }
-        sights
     }
 
     pub fn handle_store_message(

@@ -180,10 +180,6 @@ impl Home {
         self.directory.access_of(page, holder) == Some(Access::Write)
     }
 
-    pub fn writable_lines(&self, page: PageNumber) -> impl Iterator<Item = LineNumber> {
-        self.lines.writable_lines(page)
-    }
-
     /// A page's frame, unless it is untouched.
     pub fn frame(&self, page: PageNumber) -> Option<Frame> {
         self.store.frame(page)

@@ -87,11 +87,6 @@ impl Lines {
         Self((0..node.view.shape.vcpus).map(|_| OnceLock::new()).collect())
     }
 
-    /// The bytes of a line that any vCPU here holds. It may be writing them.
-    pub fn peek(&self, line: LineNumber) -> Option<LineBytes> {
-        self.0.iter().find_map(|holder| Some(holder.get()?.cache.peek(line)?.0))
-    }
-
     /// Lends a vCPU's cache for a run, if it holds any line. [`LinesCall::end_run`] must then follow.
     pub fn begin_run(&self, vcpu: VcpuId) -> Option<&LineCache> {
         let holder = self.0[vcpu.index()].get()?;

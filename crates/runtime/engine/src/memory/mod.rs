@@ -21,7 +21,6 @@ mod line_batch;
 mod line_post;
 mod lines;
 mod near;
-mod peek;
 mod redo;
 mod shard;
 #[cfg(test)]

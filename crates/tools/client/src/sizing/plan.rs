@@ -353,7 +353,7 @@ impl fmt::Display for Server {
             ("TLBs", overhead.tlb_bytes),
             ("their windows", overhead.window_bytes),
             ("lines and their undo", overhead.line_bytes),
-            ("scouts", overhead.scout_bytes),
+            ("chunks", overhead.chunk_bytes),
             ("output that is held", overhead.output_bytes),
             ("messages in flight", overhead.lane_bytes),
             ("parity on its way out", overhead.log_bytes),
