@@ -228,12 +228,7 @@ pub const SCENARIOS: &[Scenario] = {
             SHORT_OF_PAGES,
             Against("hub", &[Bounce, Silence, Bounce]),
         )
-        .reaching(&[
-            "evictions",
-            "line_requests",
-            "line_write_backs",
-            "runahead_instructions",
-        ]),
+        .reaching(&["evictions", "line_requests", "line_write_backs", "runahead_instructions"]),
         scenario("steered-counter", SkewedLinux(33_000), CAPPED_LINUX, Listed(&[Kill, LongPause, Isolate]))
             .reaching(&["in_chunks", "stale_chunks", "gatherings"]),
         scenario(

@@ -75,8 +75,8 @@ pub trait Bus {
     /// Of the page that was just called missing, the hart has missed only these words of this line.
     fn note_missed_line(&mut self, _line: LineNumber, _words: Words) {}
 
-    /// The hart has been lent a frame for a load from this virtual address.
-    fn note_new_page(&mut self, _address: u64) {}
+    /// The hart has had to look a frame up outside translated code. Tests count these.
+    fn note_slow_access(&mut self) {}
 
     /// The hart has hit a line. Translated code reports only a sample, of about one hit in 500.
     ///

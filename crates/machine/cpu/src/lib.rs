@@ -32,8 +32,7 @@ pub use interpreter::{Delegation, Followed, Progress, Standstill, Watch, follow_
 pub use interrupts::{Interrupt, InterruptController};
 pub use runahead::locks::run_to_lock;
 pub use runahead::{
-    Company, Findings, Guessed, Limits, Links, Plan, Planner, Runahead, RunaheadOptions, Sweep, Swept, Want,
-    run_ahead,
+    Company, Findings, Guessed, Limits, Links, Plan, Planner, Runahead, RunaheadOptions, Want, run_ahead,
 };
 pub use spin::run_looking_for_spin;
 pub use tlb::{Tlb, TlbSizes};

@@ -287,7 +287,7 @@ impl<'a> Mmu<'a> {
         if frame.is_err() {
             self.bus.note_missed_line(line, words);
         } else if access == Access::Read {
-            self.bus.note_new_page(address);
+            self.bus.note_slow_access();
         }
         self.tlb.show_data(address, self.reach);
         Ok(frame?.map(|frame| Spot::in_page(frame, address)))
@@ -369,7 +369,7 @@ impl Mmu<'_> {
         let loan = self.tlb.frame_table()?.get(page).filter(|&(_, most)| most >= access)?;
         self.tlb.keep_widely(address, to, loan, false);
         self.tlb.show_data(address, self.reach);
-        self.bus.note_new_page(address);
+        self.bus.note_slow_access();
         Some(loan.0)
     }
 

@@ -2,7 +2,7 @@
 //! with advice. The others only advise.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
 use spanvm_sync::Mutex;
@@ -35,7 +35,6 @@ const LEAST_INSTRUCTIONS_PER_LONE_BOUNCE: u64 = 50_000;
 /// Threads that take an array's items in turn all write its pages, one after another. A wider window would only take them from each other.
 const WIDEST_SHARED_WINDOW: u32 = 6;
 const BOUNCE_MEMORY_INSTRUCTIONS: u64 = 1_000_000;
-const MOST_SWEEPERS: u64 = 2;
 /// What a wait for a line costs, in instructions: only its messages if other vCPUs have work for the core, or else all of its time.
 const BUSY_MISS_INSTRUCTIONS: u64 = 40_000;
 const IDLE_MISS_INSTRUCTIONS: u64 = 120_000;
@@ -67,8 +66,6 @@ pub struct Policy {
     requested: RecentRequests,
     streamers: Streamers,
     runahead: Accounts,
-    /// Those of all programs.
-    line_misses: AtomicU64,
     /// The pages of a share, while the [dirty limit](crate::dirty_limit) is in force, and else zero.
     dirty_limit: AtomicU32,
     /// Whether any vCPU is known to have run a program.
@@ -109,8 +106,6 @@ pub struct History {
     is_kernel_first: bool,
     /// Counts its hits on lines that have been reported.
     pub line_hits: u8,
-    /// The node's count of missed lines at its own last, and how many others have lately come between two of its own.
-    line_misses_between: (u64, f32),
     /// The count of retired instructions at its last miss, and how often it has missed there.
     misses_at: (u64, u8),
     /// The last page that its programs lacked, and the same count then.
@@ -495,16 +490,6 @@ impl Policy {
             self.counters.add(page);
         }
         self.counters.has(page) && history.filler.delegates(cpu.retired)
-    }
-
-    /// A program has missed a line. Says whether it may sweep: whether few others miss lines too. Many would keep recalling
-    /// the items that each other's sweeps hold.
-    pub fn on_line_miss(&self, history: &mut History) -> bool {
-        let (last, mean) = history.line_misses_between;
-        let count = self.line_misses.fetch_add(1, Relaxed) + 1;
-        let between = count.wrapping_sub(last + 1).min(4 * MOST_SWEEPERS);
-        history.line_misses_between = (count, mean + (between as f32 - mean) / 8.0);
-        mean < MOST_SWEEPERS as f32 && self.uses(Heuristic::Sweep)
     }
 
     /// Whether a program that misses a page should use it in a chunk. Gathered vCPUs behind a slow link keep their pages.

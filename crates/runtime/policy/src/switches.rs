@@ -24,7 +24,6 @@ heuristics! {
     StridePrefetch "stride-prefetch" "Pages at a constant stride are requested ahead of need",
     Runahead "runahead" "A copy of a waiting vCPU runs on, to find its next misses",
     DeepRunahead "deep-runahead" "A vCPU that misses lines often runs far ahead, and requests them in batches",
-    Sweep "sweep" "What an array of pointers leads to is requested while a lone thread goes through the array",
     CallLoops "call-loops" "A loop of system calls takes its pages whole, and holds the rest of a buffer that stays far",
     QuietCopies "quiet-copies" "Regions of far pages that nobody writes are copied, if all of them fit",
     Bounces "bounces" "A page that bounces between a program's threads turns far by itself",

@@ -8,9 +8,7 @@ use std::ops::RangeInclusive;
 
 use serde::Serialize;
 use spanvm_cpu::TlbSizes;
-use spanvm_units::{
-    compression_table_bytes, line_cache_lines, output_window_bytes, translated_code_bytes,
-};
+use spanvm_units::{compression_table_bytes, line_cache_lines, output_window_bytes, translated_code_bytes};
 
 /// The program itself, the devices' checkpoints with their pending disk writes, and what the allocator keeps.
 const PROGRAM_BYTES: u64 = 56 << 20;

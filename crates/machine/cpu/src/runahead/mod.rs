@@ -18,7 +18,6 @@ mod resumption;
 mod sites;
 mod speculation;
 mod stride;
-mod sweep;
 
 use std::mem;
 use std::ops::RangeInclusive;
@@ -41,7 +40,6 @@ use sites::{Exploration, Sites};
 pub(crate) use speculation::Speculation;
 use stride::Stride;
 pub use stride::{Findings, Limits};
-pub use sweep::{Sweep, Swept};
 
 /// A pass ends when it has run so long without touching a new line of a page that the node lacks.
 const DRY_INSTRUCTIONS: u64 = 48_000;

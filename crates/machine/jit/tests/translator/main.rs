@@ -22,5 +22,4 @@ mod reservations;
 mod runahead;
 mod same_state;
 mod superpages;
-mod sweep;
 mod trial;

@@ -62,7 +62,7 @@ impl Bus for Node {
         self.lines.as_ref()
     }
 
-    fn note_new_page(&mut self, _: u64) {
+    fn note_slow_access(&mut self) {
         self.slow_loads += 1;
     }
 

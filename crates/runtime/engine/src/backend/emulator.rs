@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use spanvm_coherence::{TlbId, TlbSet};
-use spanvm_cpu::{Bus, Delegation, Exit, Hart, Lookup, Privilege, Runahead, Satp, Sweep, Swept, Tlb};
+use spanvm_cpu::{Bus, Delegation, Exit, Hart, Lookup, Privilege, Runahead, Satp, Tlb};
 use spanvm_jit::Translator;
 use spanvm_membership::View;
 use spanvm_memory::{Frame, FrameTable, LineCache};
@@ -46,7 +46,6 @@ struct Kick(AtomicBool);
 pub(crate) struct EmulatorVcpu {
     fenced: Fenced,
     lookout: Lookout,
-    sweep: Sweep,
 }
 
 #[derive(Default)]
@@ -101,7 +100,6 @@ struct MemoryBus<'a, M> {
     tlb: TlbId,
     frames: &'a SharedFrames,
     fenced: &'a mut Fenced,
-    sweep: &'a mut Sweep,
     lines: Option<&'a LineCache>,
     is_ahead: bool,
     /// Whether the hart has stopped in order to be lent.
@@ -165,7 +163,7 @@ impl Backend for Emulator {
     type WorkerContext = EmulatorWorker;
 
     fn run(&self, run: Run, memory: &mut impl GuestMemory) -> Stop {
-        let Run { slot, vcpu, context: EmulatorVcpu { fenced, lookout, sweep }, worker, advice, .. } = run;
+        let Run { slot, vcpu, context: EmulatorVcpu { fenced, lookout }, worker, advice, .. } = run;
         if let Some(hold) = advice.timer_hold {
             vcpu.hart.hold_timer(hold.instructions, hold.most_instructions, hold.ticks);
         }
@@ -181,7 +179,6 @@ impl Backend for Emulator {
                 tlb: id,
                 frames: self.tlbs.frames(),
                 fenced,
-                sweep,
                 lines: run.lines,
                 is_ahead: false,
                 is_leaving: false,
@@ -190,36 +187,29 @@ impl Backend for Emulator {
             },
             executor: self.executor(slot),
         };
-        if core.bus.sweep.awaits_items() && core.hart.privilege() == Privilege::User {
-            core.sweep(|sweep, hart, tlb, bus| sweep.handle_items(hart, tlb, bus));
-        }
         let (mut exit, mut ahead) = match lookout.begin_slice(core.hart, run.lines) {
-            Phase::Real => {
-                (core.run_slice(advice, run.time_slice, self.kicks.len()), None)
-            }
+            Phase::Real => (core.run_slice(advice, run.time_slice, self.kicks.len()), None),
             Phase::Due => {
                 match spanvm_cpu::run_to_lock(core.hart, core.tlb, &mut core.bus, TO_LOCK_BEFORE_RUNAHEAD) {
                     Ok(()) => {
                         lookout.start(core.hart);
-(Exit::Limit, Some(core.run_ahead(lookout)))
+                        (Exit::Limit, Some(core.run_ahead(lookout)))
                     }
                     Err(exit) => (exit, None),
                 }
             }
             Phase::Ahead | Phase::Fetching => (Exit::Limit, Some(core.run_ahead(lookout))),
         };
-        let mut swept = Swept::default();
         if let Exit::Miss { page, access } = &mut exit {
-            (*access, swept) = core.handle_miss(*page, *access, lookout, run.miss_instructions);
-            ahead =
-                (lookout.phase == Phase::Ahead).then(|| core.run_ahead(lookout));
+            *access = core.handle_miss(*page, *access, lookout, run.miss_instructions);
+            ahead = (lookout.phase == Phase::Ahead).then(|| core.run_ahead(lookout));
         }
         let full_slice = core.slice_instructions();
         let clues = if run.wants_clues { gather_clues(&vcpu.hart, &tlb, exit) } else { Clues::default() };
         memory.take_leased_pages().into_iter().for_each(|page| tlb.forget(page, None));
         self.tlbs.take_back(id, tlb, &vcpu.hart, fenced, |page| memory.handle_revoked(page));
         worker.tlb = id;
-        Stop { exit, clues, full_slice, ahead, swept }
+        Stop { exit, clues, full_slice, ahead }
     }
 
     fn set_kicked(&self, slot: usize, is_kicked: bool) {
@@ -291,31 +281,25 @@ fn gather_clues(hart: &Hart, tlb: &Tlb, exit: Exit) -> Clues {
 }
 
 impl<M: GuestMemory> Core<'_, M> {
-    /// Follows the advice for a miss, and returns the access to request, with the advice of its sweep.
+    /// Follows the advice for a miss, and returns the access to request.
     fn handle_miss(
         &mut self,
         page: PageNumber,
         access: Access,
         lookout: &mut Lookout,
         miss_instructions: Option<u64>,
-    ) -> (Access, Swept) {
+    ) -> Access {
         let may_use_line = self.bus.memory.may_use_lines(self.hart);
         let line = self.bus.missed_line.filter(|(line, _)| line.page() == page && may_use_line);
         let cpu = observe_hart(self.hart);
         let MemoryBus { memory, tlb, has_missed_load, .. } = &mut self.bus;
         let advice = memory.handle_miss(Miss { page, access, is_load: *has_missed_load, line, cpu });
         match advice {
-            Advice::FetchLine(line, _) => {
-                let swept = if cpu.is_user && memory.may_sweep() {
-                    self.sweep(|sweep, hart, tlb, bus| sweep.handle_miss(hart, tlb, bus, line))
-                } else {
-                    Swept::default()
-                };
-                if swept.suffices {
-                    return (access, swept);
+            Advice::FetchLine(..) => {
+                if let Some(cost) = miss_instructions {
+                    lookout.handle_miss(self.hart, &self.bus, cost);
                 }
-if let Some(cost) = miss_instructions { lookout.handle_miss(self.hart, &self.bus, cost); }
-                return (access, swept);
+                return access;
             }
             Advice::Delegate(_) => {
                 let pin_code = |code| memory.pin_code(code, *tlb, cpu.retired);
@@ -324,26 +308,13 @@ if let Some(cost) = miss_instructions { lookout.handle_miss(self.hart, &self.bus
                 }
             }
             Advice::Chunk | Advice::AwaitLease | Advice::AwaitCredit | Advice::Retry => {
-                return (access, Swept::default());
+                return access;
             }
             Advice::FetchPage(_) | Advice::TimeSlice => {}
         }
         // The page will be pinned, and the instruction must be the next to run.
         lookout.phase = Phase::Real;
-        let access = if let Advice::FetchPage(access) | Advice::Delegate(access) = advice {
-            access
-        } else {
-            Access::Write
-        };
-        (access, Swept::default())
-    }
-
-    fn sweep<R>(&mut self, step: impl FnOnce(&mut Sweep, &Hart, &mut Tlb, &mut MemoryBus<M>) -> R) -> R {
-        let mut sweep = std::mem::take(self.bus.sweep);
-        self.bus.is_ahead = true;
-        let result = step(&mut sweep, self.hart, self.tlb, &mut self.bus);
-        (*self.bus.sweep, self.bus.is_ahead) = (sweep, false);
-        result
+        if let Advice::FetchPage(access) | Advice::Delegate(access) = advice { access } else { Access::Write }
     }
 
     fn run_ahead(&mut self, lookout: &mut Lookout) -> Ahead {
@@ -468,13 +439,6 @@ impl<M: GuestMemory> Bus for MemoryBus<'_, M> {
 
     fn note_missed_line(&mut self, line: LineNumber, words: Words) {
         self.missed_line = Some((line, words));
-    }
-
-    fn note_new_page(&mut self, address: u64) {
-        // A kernel's addresses are negative.
-        if address as i64 >= 0 {
-            self.sweep.handle_new_page(address);
-        }
     }
 
     fn note_missed_load(&mut self) {

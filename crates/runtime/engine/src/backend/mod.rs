@@ -16,7 +16,7 @@ use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use spanvm_coherence::{TlbId, TlbSet};
-use spanvm_cpu::{Delegation, Exit, Hart, Lookup, Privilege, Swept, Want};
+use spanvm_cpu::{Delegation, Exit, Hart, Lookup, Privilege, Want};
 use spanvm_memory::{Frame, LineCache};
 use spanvm_policy::{Advice, Cpu, Guess, Miss, SliceAdvice, Space};
 use spanvm_units::{Access, GuestTime, LineNumber, PageNumber};
@@ -105,8 +105,6 @@ pub(crate) struct Stop {
     pub full_slice: u64,
     /// What runahead has done, if it has had the slice or the end of it.
     pub ahead: Option<Ahead>,
-    /// What its sweep advises, if it has missed a line.
-    pub swept: Swept,
 }
 
 /// A slice of runahead.
@@ -142,9 +140,6 @@ pub(crate) trait GuestMemory {
     fn may_use_lines(&self, hart: &Hart) -> bool;
     /// The run ends with a miss.
     fn handle_miss(&mut self, miss: Miss) -> Advice;
-
-    /// Whether a program's miss of a line may fetch what an array of pointers leads to.
-    fn may_sweep(&mut self) -> bool;
 
     /// A sample of the vCPU's accesses has found it using a line that is here. Says whether its page may be here too.
     fn handle_sampled_hit(&mut self, line: LineNumber) -> bool;

@@ -1,7 +1,7 @@
 //! A slice: a worker takes a vCPU out of its slot, runs it until it must wait or has had its share, and puts it back.
 
 use spanvm_coherence::TlbId;
-use spanvm_cpu::{Delegation, Exit, Hart, Lookup, Swept, Want};
+use spanvm_cpu::{Delegation, Exit, Hart, Lookup, Want};
 use spanvm_memory::Frame;
 use spanvm_policy::{Advice, Cpu, Effort, Ending, HEADWAY_INSTRUCTIONS, Heuristic, History, Miss};
 use spanvm_profile::Count;
@@ -82,11 +82,7 @@ impl Slice<'_> {
         guest.node.count(Count::RunaheadInstructions, ahead);
         self.account(&stop, cpu, retired, retired + ahead, advice == Some(Advice::AwaitCredit));
         let awaits_lease = matches!(advice, Some(Advice::AwaitLease | Advice::AwaitCredit));
-        self.update_pins(
-            exit,
-            cpu,
-            missed_line.is_some() || stop.ahead.is_some() || awaits_lease,
-        );
+        self.update_pins(exit, cpu, missed_line.is_some() || stop.ahead.is_some() || awaits_lease);
         let awaited = match (exit, missed_line) {
             _ if awaits_lease => {
                 self.state.park(Wait::Lines);
@@ -122,10 +118,8 @@ impl Slice<'_> {
             None if has_spun => Exit::Spin,
             None => Exit::Limit,
         };
-        let (stop, cpu) = (
-            Stop { exit, clues: Clues::default(), full_slice: 0, ahead: None, swept: Swept::default() },
-            self.state.cpu(),
-        );
+        let (stop, cpu) =
+            (Stop { exit, clues: Clues::default(), full_slice: 0, ahead: None }, self.state.cpu());
         if self.state.awaits_homes() {
             self.state.park(Wait::Homes);
         }
@@ -250,9 +244,7 @@ impl Slice<'_> {
     /// Requests a line that the vCPU has missed and those that runahead has found, and parks it until they have come.
     fn fetch_lines(&mut self, missed: Option<(LineNumber, Access, Words)>, stop: &mut Stop) {
         let (guest, node) = (self.guest, &self.guest.node);
-        let (ahead, Swept { wanted, spent, .. }) = (stop.ahead.take(), std::mem::take(&mut stop.swept));
-        node.policy.grains.on_finds(wanted.iter().filter_map(Want::line));
-        let swept = prefetch::sort_by_grain(guest, &wanted);
+        let ahead = stop.ahead.take();
         ahead.iter().for_each(|it| node.policy.grains.on_finds(it.wanted.iter().filter_map(Want::line)));
         let found =
             ahead.as_ref().map(|ahead| prefetch::sort_by_grain(guest, &ahead.wanted)).unwrap_or_default();
@@ -263,16 +255,10 @@ impl Slice<'_> {
         node.count(Count::Misses, missed.is_some().into());
         node.count(Count::LineMisses, missed.is_some().into());
         let alone = missed.map(|(line, access, _)| (line, access));
-        let largest = [alone.as_slice(), &found, &swept].into_iter().max_by_key(|lines| lines.len());
+        let largest = [alone.as_slice(), &found].into_iter().max_by_key(|lines| lines.len());
         node.policy.grains.on_fetches(largest.unwrap_or_default());
         self.state.park(Wait::Lines);
-        let wanted = WantedLines {
-            missed,
-            found: &found,
-            swept: &swept,
-            spent: &spent,
-            live_passes: ahead.map(|ahead| ahead.live_passes),
-        };
+        let wanted = WantedLines { missed, found: &found, live_passes: ahead.map(|ahead| ahead.live_passes) };
         guest.memory(|memory| memory.request_lines(self.state.vcpu.id(), wanted));
     }
 
@@ -405,10 +391,6 @@ impl GuestMemory for SliceMemory<'_> {
         *self.time_slice = (advice == Advice::TimeSlice).then_some(page);
         self.advice = Some(advice);
         advice
-    }
-
-    fn may_sweep(&mut self) -> bool {
-        self.guest.node.policy.on_line_miss(self.history)
     }
 
     fn handle_sampled_hit(&mut self, line: LineNumber) -> bool {

@@ -41,9 +41,6 @@ pub(crate) struct WantedLines<'a> {
     pub found: &'a [(LineNumber, Access)],
     /// If runahead has run, the passes whose lines the vCPU may yet use. The last has found these.
     pub live_passes: Option<RangeInclusive<u64>>,
-    /// Those that a sweep has found, which stay until it calls them spent.
-    pub swept: &'a [(LineNumber, Access)],
-    pub spent: &'a [LineNumber],
 }
 
 struct Holder {
@@ -155,12 +152,11 @@ impl Holder {
 }
 
 impl OpenHolder<'_> {
-    fn request(&mut self, WantedLines { missed, found, live_passes, swept, spent }: WantedLines) {
+    fn request(&mut self, WantedLines { missed, found, live_passes }: WantedLines) {
         let (State { holder, outboxes, upgrades, retention, .. }, ways) = (&mut *self.state, &self.ways);
         let (mut requests, mut out) = (0, queue_in(outboxes, ways.node));
         let mut evict = |line| holder.evict(line, ways, &mut out);
         missed.and_then(|(line, ..)| retention.on_miss(line)).into_iter().for_each(&mut evict);
-        spent.iter().copied().for_each(&mut evict);
         if let Some(passes) = live_passes {
             let found = found.iter().map(|&(line, _)| line);
             retention.on_finds(found, passes, |line| ways.cache.take_foreseen(line), evict);
@@ -169,7 +165,6 @@ impl OpenHolder<'_> {
         let is_split = |line| !ways.standing(line).0.are_uniform();
         let found = found
             .iter()
-            .chain(swept)
             .filter(|&&(line, _)| !is_split(line))
             .map(|&(line, access)| (line, access, Words::ALL));
         for (line, access, words) in missed.into_iter().chain(found) {
