@@ -22,7 +22,6 @@ use spanvm_units::{Access, GuestTime, LINE_BYTES, LineNumber, PAGE_BYTES, PageNu
 use crate::bounces::Bounces;
 use crate::regions::{REGION_PAGES, Regions, adjust};
 use crate::scatter::Scatter;
-use crate::splitting::Splits;
 use crate::{Heuristic, Load, Renting, Switches, Tally, Users};
 
 /// The price of a page, in lines.
@@ -135,8 +134,6 @@ pub struct Grains {
     tallied_fetches: u64,
     /// Whether any page is rented.
     pub renting: Renting,
-    /// The pages that are served by the line whatever that says, and that no rent buys.
-    pub(crate) splits: Splits,
 }
 
 /// It changes all the time, so it shares no line of the host's cache.
@@ -172,7 +169,6 @@ impl Grains {
             fetches: Fetches::default(),
             tallied_fetches: 0,
             renting: Renting::new(cache_pages),
-            splits: Splits::default(),
         }
     }
 
@@ -295,7 +291,7 @@ impl Grains {
         if is_rented && self.state(page) == WHOLE {
             self.set(page, UNKNOWN);
         }
-        is_rented || self.is_split(page) || self.is_always_rented(page)
+        is_rented || self.is_always_rented(page)
     }
 
     /// A vCPU has missed a line, and can only wait for it or for its page.
@@ -347,10 +343,10 @@ impl Grains {
             .for_each(|page| _ = self.pay(page, FINDS_PER_PAYMENT));
     }
 
-    /// A vCPU has been found using a line that is here. Says whether that has bought the page, or ended its split.
-    pub fn on_hit(&self, page: PageNumber, reports: &mut u8, now: GuestTime) -> bool {
+    /// A vCPU has been found using a line that is here. Says whether that has bought the page.
+    pub fn on_hit(&self, page: PageNumber, reports: &mut u8) -> bool {
         *reports = (*reports + 1) % REPORTS_PER_RENT;
-        *reports == 0 && if self.is_split(page) { self.splits.lapses(page, now) } else { self.pay(page, 1) }
+        *reports == 0 && self.pay(page, 1)
     }
 
     /// Some lines are requested.
@@ -447,16 +443,7 @@ impl Grains {
 
     /// How a page should be fetched now.
     pub fn of(&self, page: PageNumber) -> Grain {
-        if self.is_rented(page) || self.is_split(page) || self.is_always_rented(page) {
-            Grain::Line
-        } else {
-            Grain::Page
-        }
-    }
-
-    /// Whether a page is served by the line because it seems to be shared falsely.
-    pub fn is_split(&self, page: PageNumber) -> bool {
-        self.splits.has(page)
+        if self.is_rented(page) || self.is_always_rented(page) { Grain::Line } else { Grain::Page }
     }
 
     /// Only programs run in chunks, so a guest that has none owns its lines.
@@ -466,8 +453,7 @@ impl Grains {
 
     /// Says whether the page has just been bought.
     fn pay(&self, page: PageNumber, rent: u16) -> bool {
-        let Some(entry) = entry(&self.rents, page).filter(|_| self.is_rented(page) && !self.is_split(page))
-        else {
+        let Some(entry) = entry(&self.rents, page).filter(|_| self.is_rented(page)) else {
             return false;
         };
         if self.copies_quiet_regions && self.regions.is_quiet(page) {

@@ -40,7 +40,6 @@ mod runahead;
 mod scatter;
 mod seniority;
 mod slices;
-mod splitting;
 mod steering;
 mod streamers;
 mod stride_prefetch;

@@ -23,9 +23,8 @@ use crate::time_slicing::{HotPages, WriteStreak};
 use crate::timesheet::{Between, Timesheet};
 use crate::write_predictor::{RecentLoads, WritePredictor};
 use crate::{
-    Account, Arrangement, Cpu, Ending, Grain, Grains, Guess, Heuristic, Lending, LineUse, Offer, Outings,
-    PinHold, Placer, Quantum, RecoveryGrace, SliceAdvice, Streams, Switches, Tally, TimerHold, WorkingSet,
-    WriteShare,
+    Account, Arrangement, Cpu, Ending, Grain, Grains, Guess, Heuristic, Lending, Offer, Outings, PinHold,
+    Placer, Quantum, RecoveryGrace, SliceAdvice, Streams, Switches, Tally, TimerHold, WorkingSet, WriteShare,
 };
 
 /// An instruction may need two lines, and only one is kept for it. So one that has missed so often asks for pages.
@@ -237,9 +236,8 @@ impl Policy {
             }
         }
         if was_gathered || to.gathered_on.is_some() {
-            (self.contested, self.hot_pages, self.grains.splits) = Default::default();
+            (self.contested, self.hot_pages) = Default::default();
         }
-        self.grains.splits.skips_trials = to.lender.is_some();
     }
 
     /// An epoch ends for a vCPU.
@@ -407,13 +405,10 @@ impl Policy {
             let last = std::mem::replace(&mut history.refetched_at, cpu.retired);
             self.grains.renting.on_refetch(page, cpu.retired.wrapping_sub(last));
         }
-        if miss.line.is_some() && (self.grains.is_split(page) || self.may_split(page, cpu, situation)) {
-            self.grains.splits.handle_miss(page, situation.now, situation.vcpus, history.was_spinning);
-        }
         let is_better_whole = history.is_boosted(cpu) || !situation.is_gathered && self.hot_pages.has(page);
         // Only pages are pinned, and served in turn. But behind a slow link pages would keep a stalled vCPU stalled.
         let may_rent = history.misses_at.1 <= MOST_LINE_MISSES
-            && if self.grains.is_split(page) { !situation.is_gathered } else { !is_better_whole }
+            && !is_better_whole
             && (!history.timesheet.is_stalled() || self.working_set.is_link_slow())
             && self.has_lines(cpu);
         if self.grains.allows_far() {
@@ -505,17 +500,6 @@ impl Policy {
     /// The devices have missed a page that they would write. Says whether it is within their [share](WriteShare).
     pub fn devices_take_share(&self, epoch: Epoch) -> bool {
         self.devices_share.lock().take(epoch)
-    }
-
-    /// What a kernel shares, it mostly shares truly.
-    fn may_split(&self, page: PageNumber, cpu: Cpu, situation: Situation) -> bool {
-        cpu.is_user
-            && !situation.is_gathered
-            && self.is_contested(page)
-            && !self.grains.are_far()
-            && !self.grains.may_use_chunks()
-            && self.uses(Heuristic::Splitting)
-            && self.switches.lines != LineUse::Never
     }
 
     /// A time slice has ended. It was useful if the vCPU kept writing the page, and another node wanted it.

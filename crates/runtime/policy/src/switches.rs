@@ -27,7 +27,6 @@ heuristics! {
     CallLoops "call-loops" "A loop of system calls takes its pages whole, and holds the rest of a buffer that stays far",
     QuietCopies "quiet-copies" "Regions of far pages that nobody writes are copied, if all of them fit",
     Bounces "bounces" "A page that bounces between a program's threads turns far by itself",
-    Splitting "splitting" "A page that a program keeps fighting for is served by the line and the word",
     DmaPrefetch "dma-prefetch" "The pages of a device's next requests are requested ahead of need",
     DirtyLimit "dirty-limit" "While output waits for commit after commit, epochs are short, and programs write little in each",
     WriteShare "write-share" "A full epoch still grants each vCPU, and the devices, a few pages",

@@ -28,12 +28,6 @@ pub(super) fn sort_by_grain(guest: &Dispatcher, wanted: &[Want]) -> Vec<(LineNum
     let (mut lines, mut last_page, mut pages) = (Vec::with_capacity(wanted.len()), None, 0);
     for &want in wanted {
         let guess = match want {
-            // A guess would take the words of others.
-            Want::Line(line, _)
-                if grains.is_split(line.page()) && !node.cx.switches.lines.are_in_chunks() =>
-            {
-                continue;
-            }
             Want::Line(line, access) if node.is_ram(line.page()) && grains.of(line.page()) == Grain::Line => {
                 lines.push((line, access));
                 continue;
@@ -57,7 +51,7 @@ pub(super) fn is_rented(guest: &Dispatcher, page: PageNumber) -> bool {
 /// A sample of a vCPU's accesses has found it using a line. Says whether the page should be used whole.
 pub(super) fn handle_sampled_hit(guest: &Dispatcher, history: &mut History, line: LineNumber) -> bool {
     let grains = &guest.node.policy.grains;
-    if grains.on_hit(line.page(), &mut history.line_hits, guest.node.now()) {
+    if grains.on_hit(line.page(), &mut history.line_hits) {
         guest.memory(|memory| memory.prefetch((line.page(), Access::Read)));
     }
     grains.of(line.page()) == Grain::Page
