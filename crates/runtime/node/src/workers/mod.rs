@@ -9,7 +9,6 @@
 //! vCPUs than cores and no worker asleep, holds messages back while its slices are short. It writes one lane
 //! whenever it has nothing to run, which makes batches as large as they can be without leaving a core idle.
 
-mod affinity;
 mod host_scheduler;
 mod pool;
 mod sleepers;
@@ -26,7 +25,6 @@ use spanvm_policy::workers::{AdaptiveSpin, Doorbells, LoadLook, Throttle};
 use spanvm_transport::Refused;
 use spanvm_units::{Lane, NodeId};
 
-use self::affinity::Affinity;
 pub(crate) use self::host_scheduler::ask_for_short_slices;
 use self::host_scheduler::core_time;
 pub(crate) use self::pool::WorkerPool;
@@ -69,7 +67,6 @@ pub(crate) fn start(pool: &Arc<WorkerPool>, engine: &Arc<Engine>, origin: Instan
             spin: AdaptiveSpin::default(),
             preemptions: 0,
             load_look: LoadLook::default(),
-            affinity: Affinity::default(),
             worked_at: Duration::ZERO,
             polled_at: Duration::ZERO,
             was_task_short: false,
@@ -92,7 +89,6 @@ struct WorkerThread {
     /// How often another thread has had the core. Time alone would not tell one from a busy virtual host.
     preemptions: i64,
     load_look: LoadLook,
-    affinity: Affinity,
     /// When its last task ended, and whether that was a short one.
     worked_at: Duration,
     was_task_short: bool,
@@ -115,11 +111,8 @@ impl WorkerThread {
         let (mut began, mut burst_began, mut last) = (self.polled_at, self.polled_at, Worked::No);
         loop {
             self.pulse.beat();
-            if self.pool.needs_dedicated_poller(began) {
-                self.hold_core(began);
-                began = if self.number == 0 { self.serve_as_poller() } else { began };
-            } else {
-                self.affinity.release_if_due(began);
+            if self.number == 0 && self.pool.needs_dedicated_poller(began) {
+                began = self.serve_as_poller();
             }
             // Before a slice as well as after it, since other nodes wait for what messages produced.
             self.flush_overdue();
@@ -171,7 +164,6 @@ impl WorkerThread {
             if !self.pool.needs_dedicated_poller(now) {
                 return now;
             }
-            self.hold_core(now);
             let had_message = transport.poll_urgent(|from, _, bytes| {
                 if bytes == DOORBELL {
                     doorbells.add(from, now);
@@ -245,12 +237,6 @@ impl WorkerThread {
 
     fn is_throttled(&self) -> bool {
         self.pool.is_oversubscribed() && self.pool.uses(Heuristic::Throttling)
-    }
-
-    fn hold_core(&mut self, now: Duration) {
-        if self.pool.uses(Heuristic::Affinity) {
-            self.affinity.hold(self.number, self.pool.size(), now);
-        }
     }
 
     fn watch_load(&mut self, now: Duration) {
