@@ -64,7 +64,6 @@ heuristics! {
     PollLease "poll-lease" "The worker whose vCPU waits is the one that reads the answer",
     SparePoller "spare-poller" "A worker with a vCPU leaves the lanes to one that has none",
     DedicatedPoller "dedicated-poller" "On a busy node, one worker attends only to interrupts and fences",
-    Doorbell "doorbell" "A peer's dedicated poller is told of a message about a page that cannot wait",
     Batching "batching" "Messages are held for some microseconds, to leave with others",
     HostLoad "host-load" "Workers on a loaded host sleep, and neither poll nor yield their cores",
     Throttling "throttling" "Workers rest between bursts of work where a host has several nodes for each core",

@@ -237,17 +237,6 @@ impl Transport {
         }
     }
 
-    /// The same for one lane, in which something is expected. It finds nothing while frames are delayed.
-    pub fn poll_lane(
-        &self,
-        peer: NodeId,
-        lane: Lane,
-        handler: impl FnMut(NodeId, Lane, &[u8]) -> Result<(), Refused>,
-    ) -> bool {
-        let ready = Ready { link: LinkId { peer, lane }, readable: true, writable: false, ended: false };
-        self.delay.is_none() && deliver_to(handler, |deliver| self.serve_all([ready].into_iter(), deliver))
-    }
-
     fn serve_all(&self, events: impl Iterator<Item = Ready>, mut deliver: impl FnMut(LinkId, &[u8])) {
         let (mut began, mut put_off) = (None, Vec::new());
         for ready in events {

@@ -83,11 +83,11 @@ fn urgent_frames_are_never_held() {
 }
 
 #[test]
-fn frame_that_is_sent_at_once_keeps_its_place_and_is_found_in_its_own_lane() {
+fn frame_that_is_sent_at_once_keeps_its_place_in_its_own_lane() {
     let (a, b) = with_every_lane_open();
     a.send(b.me(), Lane::Pages, b"held");
     a.send_at_once(b.me(), Lane::Pages, b"pressing");
-    a.send(b.me(), Lane::Urgent, b"doorbell");
+    a.send(b.me(), Lane::Urgent, b"urgent");
     a.flush_urgent();
 
     let mut frames = Vec::new();
@@ -96,8 +96,8 @@ fn frame_that_is_sent_at_once_keeps_its_place_and_is_found_in_its_own_lane() {
         Ok(())
     };
     wait_until("the urgent frame has arrived", || b.poll_urgent(&mut keep));
-    wait_until("the others have", || b.poll_lane(a.me(), Lane::Pages, &mut keep));
-    assert_eq!(frames, [&b"doorbell"[..], b"held", b"pressing"]);
+    wait_until("the others have", || b.poll(None, &mut keep));
+    assert_eq!(frames, [&b"urgent"[..], b"held", b"pressing"]);
 }
 
 #[test]

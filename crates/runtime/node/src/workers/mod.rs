@@ -21,14 +21,14 @@ use std::time::{Duration, Instant};
 use nix::sys::resource::{UsageWho, getrusage};
 use spanvm_engine::{Engine, Worked, Worker};
 use spanvm_policy::Heuristic;
-use spanvm_policy::workers::{AdaptiveSpin, Doorbells, LoadLook, Throttle};
+use spanvm_policy::workers::{AdaptiveSpin, LoadLook, Throttle};
 use spanvm_transport::Refused;
 use spanvm_units::{Lane, NodeId};
 
 pub(crate) use self::host_scheduler::ask_for_short_slices;
 use self::host_scheduler::core_time;
 pub(crate) use self::pool::WorkerPool;
-use self::pool::{DOORBELL, FLOOD_BYTES, FLOODED, POLLING};
+use self::pool::{FLOOD_BYTES, FLOODED, POLLING};
 use self::sleepers::Sleeper;
 use crate::watchdog::Pulse;
 
@@ -156,7 +156,7 @@ impl WorkerThread {
 
     /// Serves as the dedicated poller for as long as one is needed, and returns the time.
     fn serve_as_poller(&mut self) -> Duration {
-        let (transport, mut doorbells) = (self.pool.transport.clone(), Doorbells::default());
+        let transport = self.pool.transport.clone();
         self.pool.dedicated_polls.fetch_add(1, Relaxed);
         loop {
             self.pulse.beat();
@@ -164,15 +164,7 @@ impl WorkerThread {
             if !self.pool.needs_dedicated_poller(now) {
                 return now;
             }
-            let had_message = transport.poll_urgent(|from, _, bytes| {
-                if bytes == DOORBELL {
-                    doorbells.add(from, now);
-                }
-                deliver(&self.engine, from, bytes)
-            });
-            doorbells.follow(now, |peer| {
-                transport.poll_lane(peer, Lane::Pages, |from, _, bytes| deliver(&self.engine, from, bytes))
-            });
+            let had_message = transport.poll_urgent(|from, _, bytes| deliver(&self.engine, from, bytes));
             transport.flush_urgent();
             let mut has_worked = false;
             while self.origin.elapsed() - now < POLLERS_ROUND
@@ -412,8 +404,5 @@ fn timed_yield() -> Duration {
 }
 
 fn deliver(engine: &Engine, from: NodeId, bytes: &[u8]) -> Result<(), Refused> {
-    if bytes == DOORBELL {
-        return Ok(());
-    }
     engine.handle_message(from, bytes).map_err(|_| Refused)
 }

@@ -15,8 +15,6 @@ use spanvm_units::{Lane, NodeId, PAGE_BYTES};
 use super::sleepers::Sleepers;
 use crate::watchdog::Watchdog;
 
-/// No message of the engine's is empty.
-pub(super) const DOORBELL: &[u8] = &[];
 /// A task that leaves more than this on a pages lane has *flooded* it. Its worker takes no other until that has
 /// drained, so that a cut's pages go as they are copied.
 pub(super) const FLOOD_BYTES: usize = 1 << 20;
@@ -102,14 +100,6 @@ impl WorkerPool {
     /// So many vCPUs have been interrupted or fenced from another node, or have done that to others.
     pub fn expect_boosts(&self, vcpus: u32, now: Duration) {
         self.poller_demand.on_targets(vcpus, now);
-    }
-
-    /// Queues a message that cannot wait. If this node has a dedicated poller, its peer probably has too.
-    pub fn send_at_once(&self, to: NodeId, lane: Lane, message: &[u8], now: Duration) {
-        self.transport.send_at_once(to, lane, message);
-        if self.needs_dedicated_poller(now) && self.uses(Heuristic::Doorbell) {
-            self.transport.send(to, Lane::Urgent, DOORBELL);
-        }
     }
 
     /// Queues a message, which a worker will write.

@@ -3,23 +3,16 @@
 //! A TLB shootdown is a chain of messages, and each would wait for a worker to finish a slice or a batch of pages. So while
 //! interrupts and fences cross between nodes, and long tasks keep every worker busy, the first worker does nothing
 //! but poll the urgent lanes and run boosted vCPUs. It goes back to other work as soon as any worker sleeps.
-//!
-//! Messages about a page must stay in their lane. One that cannot wait is followed by a *doorbell* on the urgent lane,
-//! which has the poller read that peer's pages lane too.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
-
-use spanvm_units::NodeId;
 
 /// Each vCPU that is interrupted or fenced earns this much, so that a few cost little.
 const DEMAND_PER_TARGET: Duration = Duration::from_micros(500);
 const LONGEST_DEMAND: Duration = Duration::from_millis(50);
 /// A node counts as busy for so long after a long task.
 const BUSY_TIME: Duration = Duration::from_millis(10);
-/// A doorbell may overtake its message by this much.
-const LONGEST_LEAD: Duration = Duration::from_micros(30);
 
 /// Until when a dedicated poller is worth a core. Updates may race, and lose one another.
 #[derive(Default)]
@@ -49,23 +42,6 @@ impl PollerDemand {
     /// Whether both have happened lately.
     pub fn is_on(&self, now: Duration) -> bool {
         now < read(&self.wanted_until_ns) && now < read(&self.busy_until_ns)
-    }
-}
-
-/// The peers whose pages lanes a worker has been told to read, and until when it tries.
-#[derive(Default)]
-pub struct Doorbells(Vec<(NodeId, Duration)>);
-
-impl Doorbells {
-    /// A peer has rung.
-    pub fn add(&mut self, peer: NodeId, now: Duration) {
-        self.0.retain(|&(other, _)| other != peer);
-        self.0.push((peer, now + LONGEST_LEAD));
-    }
-
-    /// Tries each lane. `read` says whether anything had come.
-    pub fn follow(&mut self, now: Duration, mut read: impl FnMut(NodeId) -> bool) {
-        self.0.retain(|&(peer, until)| !read(peer) && now < until);
     }
 }
 

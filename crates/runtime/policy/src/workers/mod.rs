@@ -10,7 +10,7 @@ mod poll_lease;
 mod throttle;
 
 pub use busy_poll::{AdaptiveSpin, BusyPollWindow};
-pub use dedicated_poller::{Doorbells, PollerDemand};
+pub use dedicated_poller::PollerDemand;
 pub use host_load::{CoreTime, HostLoad, LoadLook};
 pub use neighbours::Neighbours;
 pub use poll_lease::PollLease;
