@@ -85,7 +85,6 @@ counts! {
     RepairBytesReceived "repair_bytes_received" "Bytes that this node has read for the same purposes",
     RebuiltPages "rebuilt_pages" "Lost pages that it has rebuilt, other than those of zeros",
     Gatherings "gatherings" "Times that every vCPU moved to this node",
-    Groupings "groupings" "Times that the vCPUs moved, so that those of one program were together",
     Loans "loans" "Times that a hart was lent to another node, to run its program there",
     CrossingLoans "crossing_loans" "Harts that were lent at a cut, and were added to its checkpoint",
     Delegations "delegations" "Misses for which the vCPU went to the page's home, and the page stayed",

@@ -112,8 +112,8 @@ pub struct Coverage {
     pub outputs_after_repair: u64,
     /// Times that all vCPUs moved to one node.
     pub gatherings: u64,
-    /// Times that a node was given some vCPUs, but neither all nor as many as the view says.
-    pub groupings: u64,
+    /// Times that a node was told how many vCPUs it has, as at each move.
+    pub moves: u64,
     /// Times that a hart was lent.
     pub loans: u64,
     /// Harts that were lent at a cut.
@@ -256,7 +256,7 @@ impl std::ops::AddAssign for Coverage {
         self.faults_at_end_of_grace += other.faults_at_end_of_grace;
         self.outputs_after_repair += other.outputs_after_repair;
         self.gatherings += other.gatherings;
-        self.groupings += other.groupings;
+        self.moves += other.moves;
         self.loans += other.loans;
         self.crossing_loans += other.crossing_loans;
         self.delegations += other.delegations;

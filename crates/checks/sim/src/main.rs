@@ -28,9 +28,6 @@ struct Arguments {
     /// Whether to lend harts: never, adaptive or random.
     #[arg(long, default_value = "")]
     lending: Lending,
-    /// Keep moving the vCPUs to any nodes, as groups might have them.
-    #[arg(long)]
-    shuffle: bool,
     /// Have every other TLB use its node's table of frames from the start.
     #[arg(long)]
     wide_tlbs: bool,
@@ -46,21 +43,10 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments {
-        seed,
-        seeds,
-        setup,
-        mut without,
-        lines,
-        lending,
-        shuffle,
-        wide_tlbs,
-        erratic,
-        damage,
-        threads,
-    } = Arguments::parse();
+    let Arguments { seed, seeds, setup, mut without, lines, lending, wide_tlbs, erratic, damage, threads } =
+        Arguments::parse();
     (without.lending, without.erratic_seed) = (lending, erratic.then_some(0));
-    (without.lines, without.shuffles, without.widens_tlbs) = (lines, shuffle, wide_tlbs);
+    (without.lines, without.widens_tlbs) = (lines, wide_tlbs);
     let (next, failures, coverage) = (AtomicU64::new(0), AtomicU64::new(0), Mutex::new(Coverage::default()));
     let run_seeds = || {
         while let Some(number) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|&number| number < seeds) {

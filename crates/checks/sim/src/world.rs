@@ -291,8 +291,7 @@ impl World {
                     let is_gathering =
                         count == self.view.hosts.len() && self.view.vcpus_on(id).count() < count;
                     self.coverage.gatherings += u64::from(is_gathering);
-                    let usual = [0, self.view.vcpus_on(id).count(), self.view.hosts.len()];
-                    self.coverage.groupings += u64::from(!usual.contains(&count));
+                    self.coverage.moves += 1;
                 }
                 Effect::Disk(view, request) => self.serve_disk(id, view, &request),
                 Effect::WakeClients => {

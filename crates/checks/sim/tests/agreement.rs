@@ -28,7 +28,7 @@ fn each_vcpu_runs_in_one_place_though_every_node_is_advised_otherwise() {
         [(0..10, Faults::Network), (0..10, Faults::All), (1_000_000..1_000_010, Faults::All)]
     {
         let coverage = run(seeds, faults, Work::CallingThreads, erratic(), 0);
-        assert!(coverage.gatherings > 5 && coverage.groupings > 5 && coverage.loans > 100, "{coverage:?}");
+        assert!(coverage.gatherings > 5 && coverage.moves > 50 && coverage.loans > 100, "{coverage:?}");
     }
 }
 

@@ -55,9 +55,9 @@ fn chunks_are_atomic_with_no_heuristics() {
 
 #[test]
 fn chunks_are_atomic_while_vcpus_move() {
-    let mut shuffled = without("");
-    shuffled.shuffles = true;
-    race(0..30, Faults::All, Cores::Unequal, Frames::Plenty, shuffled);
+    let mut erratic = without("");
+    erratic.erratic_seed = Some(0);
+    assert!(race(0..30, Faults::All, Cores::Unequal, Frames::Plenty, erratic).gatherings > 30);
 }
 
 /// Most pages are then near, and the same pages are used by owned lines while the vCPUs are gathered.

@@ -261,13 +261,13 @@ fn all_of_that_holds_with_the_settings_that_are_shipped() {
 }
 
 #[test]
-fn all_of_that_holds_wherever_groups_put_the_vcpus() {
+fn all_of_that_holds_while_the_vcpus_keep_moving() {
     let mut coverage = Coverage::default();
     for (without, lines, work) in
         [("", LineUse::Adaptive, Work::Contended), ("gathering", LineUse::Eager, Work::Sweeping)]
     {
         let mut switches: Switches = without.parse().unwrap();
-        (switches.lines, switches.shuffles) = (lines, true);
+        (switches.lines, switches.erratic_seed) = (lines, Some(0));
         for (seed, faults) in (0..25).flat_map(|seed| [(seed, Faults::Network), (seed, Faults::All)]) {
             let report = run_with(
                 seed,
@@ -278,7 +278,7 @@ fn all_of_that_holds_wherever_groups_put_the_vcpus() {
             coverage += report.coverage;
         }
     }
-    assert!(coverage.groupings > 500 && coverage.views > 20, "{coverage:?}");
+    assert!(coverage.gatherings > 100 && coverage.moves > 500 && coverage.views > 20, "{coverage:?}");
 }
 
 /// In these, a round of the vCPUs takes longer than an epoch.

@@ -26,7 +26,6 @@ impl GuestSettings {
         let mut switches = Switches::from_environment().map_err(|error| error.to_string())?;
         switches.lines = LineUse::from_environment()?;
         switches.lending = env::var("SPANVM_LENDING").unwrap_or_default().parse()?;
-        switches.shuffles = env::var_os("SPANVM_SHUFFLE").is_some();
         switches.widens_tlbs = env::var_os("SPANVM_WIDE_TLBS").is_some();
         Ok(Self { switches, takes_census: env::var_os("SPANVM_CENSUS").is_some(), durable: Durable::Never })
     }

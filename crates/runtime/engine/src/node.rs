@@ -205,8 +205,7 @@ impl LocalNode {
 
     /// Where steering has a vCPU's programs.
     pub fn site_of(&self, vcpu: VcpuId) -> NodeId {
-        let grouped = || Some(self.arrangement.grouped_hosts.as_ref()?[vcpu.index()]);
-        self.arrangement.gathered_on.or_else(grouped).unwrap_or_else(|| self.view.host_of(vcpu))
+        self.arrangement.gathered_on.unwrap_or_else(|| self.view.host_of(vcpu))
     }
 
     pub fn node_of(&self, part: Part) -> NodeId {
@@ -255,9 +254,8 @@ impl LocalNode {
         self.moved_in = self.epoch;
         let cores = if self.cx.host.may_gather() { self.cx.host.cores() } else { 0 };
         self.crowd = Crowd::new(self.cx.switches.lending, cores);
-        let Arrangement { gathered_on, lender, .. } = self.arrangement;
+        let Arrangement { gathered_on, lender } = self.arrangement;
         tracing::debug!(?gathered_on, ?lender, "the vCPUs move in epoch {}", self.epoch);
-        self.count(Count::Groupings, self.arrangement.grouped_hosts.is_some().into());
         self.count(Count::Gatherings, self.is_gathered_here().into());
         let vcpus = self.vcpus().count();
         self.cpus = Cpus::new(&self.cx, &self.view, vcpus, self.is_gathered());

@@ -2,7 +2,19 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Activity, Space};
+use serde::{Deserialize, Serialize};
+
+/// An address space.
+pub type Space = u32;
+
+/// What one vCPU did in an epoch.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Activity {
+    /// The one in which it spent most of the time.
+    pub space: Space,
+    /// As in a [`Tally`](crate::Tally).
+    pub active: u32,
+}
 
 /// What kept the vCPUs busy in an epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -1,7 +1,7 @@
 //! One node's part in choosing where the vCPUs run.
 //!
 //! Each node's marker carries its [`Report`] of the epoch. Every node adds up the same reports and gives them to the
-//! same [`Steering`] and [`Grouping`], so each can tell when an epoch should end early. Only one node's advice is followed.
+//! same [`Steering`], so each can tell when an epoch should end early. Only one node's advice is followed.
 
 use serde::{Deserialize, Serialize};
 use spanvm_sync::Mutex;
@@ -9,8 +9,8 @@ use spanvm_units::{GuestTime, NodeId, View};
 
 use crate::lending::KernelStalls;
 use crate::{
-    Activity, Arrangement, BootSteering, Course, FarSteering, FillSteering, Fills, Grouping, Heuristic,
-    Lending, Load, Offer, Placement, Steering, Switches, Tally, WINDOW_TICKS,
+    Activity, Arrangement, BootSteering, Course, FarSteering, FillSteering, Fills, Heuristic, Lending, Load,
+    Offer, Placement, Steering, Switches, Tally, WINDOW_TICKS,
 };
 
 /// With more, even a trial of gathering takes seconds to give each vCPU a few slices.
@@ -40,6 +40,7 @@ pub struct Placer {
     offer: Option<Offer>,
     vcpus: u64,
     devices: Option<NodeId>,
+    members: Vec<NodeId>,
     has_hub: bool,
     switches: Switches,
     tallies: Mutex<Tallies>,
@@ -63,7 +64,6 @@ struct Tallies {
     boot: BootSteering,
     far: FarSteering,
     fill: FillSteering,
-    grouping: Grouping,
     /// Where the vCPUs are to be after the next cut.
     next: Placement,
     /// The node that is then to have the kernel, and to lend harts.
@@ -103,13 +103,12 @@ impl Placer {
         *self = Self { since: now, offer, switches, tallies: Mutex::leaf(tallies), ..Self::default() };
     }
 
-    /// Learns the members of the view that has just been entered, and where it has the vCPUs.
+    /// Learns the members of the view that has just been entered.
     pub fn learn_hosts(&mut self, view: &View, has_hub: bool) {
         self.has_hub = has_hub;
         (self.vcpus, self.devices) =
             (view.shape.vcpus.into(), Some(view.devices).filter(|_| view.members.len() > 1));
-        let members = view.members.iter().map(|member| member.id).collect();
-        self.tallies.get_mut().grouping = Grouping::new(members, view.hosts[..].into());
+        self.members = view.members.iter().map(|member| member.id).collect();
     }
 
     /// One of this node's vCPUs hands in its timesheet.
@@ -172,9 +171,7 @@ impl Placer {
     /// vCPUs are now.
     pub fn decide(&self, ended_with_move: bool) -> Tally {
         let tallies = &mut *self.tallies.lock();
-        let Report { tally, mut activities, fills } = std::mem::take(&mut tallies.staging);
-        // A lender and a borrower both report on a vCPU, and their reports reach each node in any order.
-        activities.sort_unstable_by_key(|it| (it.vcpu, it.space, it.running, it.active, it.fighting));
+        let Report { tally, activities, fills } = std::mem::take(&mut tallies.staging);
         let [offer, devices_offer] =
             [tally.offer, tally.devices_offer].map(|offer| self.acceptable(offer, tally.is_repairing));
         let was_spread = tallies.next.or(tallies.lender).is_none();
@@ -184,13 +181,12 @@ impl Placer {
         if ended_with_move {
             return tally;
         }
-        let Tallies { steering, boot, far, fill, grouping, next, lender, .. } = tallies;
+        let Tallies { steering, boot, far, fill, next, lender, .. } = tallies;
         let noted = steering.note(tally);
-        let steers_boot = self.switches.is_on(Heuristic::BootSteering) && !self.switches.shuffles;
+        let steers_boot = self.switches.is_on(Heuristic::BootSteering);
         if let Some(placement) = steers_boot.then(|| boot.handle_epoch(&tally, fills, self.vcpus)).flatten() {
             (*next, *lender) = (placement, None);
             steering.resume_from(placement, STAY_AFTER_BOOT);
-            grouping.dissolve();
             return tally;
         }
         // A stall alone is no slow link, but a lender takes a while to time its own.
@@ -203,16 +199,6 @@ impl Placer {
             return tally;
         }
         let course = fills.then_some(Course::Spread).or(course);
-        if self.switches.shuffles {
-            grouping.shuffle(tally.elapsed);
-        } else if grouping.handle_epoch(
-            tally.elapsed,
-            &activities,
-            tally.offer,
-            next.is_some() || course.is_some(),
-        ) {
-            steering.handle_new_group();
-        }
         *next = match course {
             Some(Course::Spread) => None,
             Some(Course::Gather) => next.or(noted.offer.map(|offer| offer.node)),
@@ -258,18 +244,11 @@ impl Placer {
 
     /// Where this node would have the vCPUs after the next cut.
     pub fn advice(&self) -> Arrangement {
-        let Tallies { next, lender, grouping, far, fill, .. } = &*self.tallies.lock();
         if let Some(seed) = self.switches.erratic_seed {
-            return Arrangement::at_random(
-                seed ^ (self.since.0 / WINDOW_TICKS),
-                grouping.members(),
-                self.vcpus,
-            );
+            return Arrangement::at_random(seed ^ (self.since.0 / WINDOW_TICKS), &self.members);
         }
-        let is_free = far.course().is_none() && !fill.is_under_way();
-        let grouped_hosts =
-            grouping.hosts().filter(|_| next.or(*lender).is_none() && (is_free || self.switches.shuffles));
-        Arrangement { gathered_on: *next, lender: *lender, grouped_hosts }
+        let Tallies { next, lender, .. } = *self.tallies.lock();
+        Arrangement { gathered_on: next, lender }
     }
 
     /// Whether the running epoch may lead to a move, and so should end soon.

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
 use spanvm_sync::Mutex;
-use spanvm_units::{Access, Epoch, GuestTime, LineNumber, PageNumber, VcpuId, Words};
+use spanvm_units::{Access, Epoch, GuestTime, LineNumber, PageNumber, Words};
 
 use crate::backoff::Backoff;
 use crate::boost::Boost;
@@ -241,10 +241,10 @@ impl Policy {
     }
 
     /// An epoch ends for a vCPU.
-    pub fn on_cut(&self, vcpu: VcpuId, history: &mut History, now: GuestTime) {
-        let (sheet, activity) = history.timesheet.close(vcpu, now);
+    pub fn on_cut(&self, history: &mut History, now: GuestTime) {
+        let (sheet, activity) = history.timesheet.close(now);
         self.placer.on_timesheet(sheet);
-        if activity.active > 0 && self.uses(Heuristic::Grouping) {
+        if activity.active > 0 {
             self.placer.on_activity(activity);
         }
         if let pages @ 1.. = history.filler.take_pages() {

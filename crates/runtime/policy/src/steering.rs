@@ -172,7 +172,6 @@ pub struct Steering {
     /// The sum of all that has been tallied, which is this module's clock.
     now: u64,
     window: Tally,
-    is_window_void: bool,
     best_speed: u64,
     /// The best that one node's cores have ever done, with work for all of them.
     best_gathered_speed: u64,
@@ -400,8 +399,7 @@ impl Steering {
         }
         self.window.extend(tally);
         if self.window.elapsed >= WINDOW_TICKS {
-            let (window, is_void) =
-                (std::mem::take(&mut self.window), std::mem::take(&mut self.is_window_void));
+            let window = std::mem::take(&mut self.window);
             if self.placement.is_some() && window.fills_one_node() {
                 self.best_gathered_speed = self.best_gathered_speed.max(window.speed());
             }
@@ -409,18 +407,12 @@ impl Steering {
                 _ if self.placement.is_none() && window.longest_fight >= LONGEST_FIGHT => {
                     self.end_stall(&window)
                 }
-                _ if is_void => self.trial.iter_mut().for_each(|trial| trial.began += window.elapsed),
                 Some(trial) => self.judge(trial, &window),
                 None => self.consider(&window),
             }
             self.last_speed = window.speed();
         }
         self.placement
-    }
-
-    /// Some vCPUs are about to be [grouped](crate::grouping), so the window in which they fought is not to be judged.
-    pub fn handle_new_group(&mut self) {
-        self.is_window_void = true;
     }
 
     /// Another has put the vCPUs here, so no trial stands. If it has gathered them, that is for so much longer.

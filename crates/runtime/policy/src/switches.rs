@@ -40,7 +40,6 @@ heuristics! {
     TimerHold "timer-hold" "Ticks come less often while the kernel's pages are fought over",
     Backoff "backoff" "In a long boot, a vCPU that has kept a tick waiting while it queued for a lock rests, and only the first ticks often",
     Gathering "gathering" "All vCPUs move to one node when that is faster",
-    Grouping "grouping" "The vCPUs of a program whose threads fight move to one node, apart from the rest",
     BootSteering "boot-steering" "A large kernel boots gathered, but is spread while it writes its records of all pages",
     Credit "credit" "A gathered node writes its copies again after a cut with no round trip",
     Compression "compression" "Cold copies are compressed before they are evicted",
@@ -77,8 +76,6 @@ pub struct Switches {
     pub lines: LineUse,
     /// Whether to lend harts.
     pub lending: Lending,
-    /// Whether the vCPUs keep moving to any nodes, as groups might have them. This is for tests.
-    pub shuffles: bool,
     /// Whether every other TLB uses the node's table of frames from the start, for all pages. This is for tests.
     pub widens_tlbs: bool,
     /// With a seed, all advice on where the vCPUs should run is random. This is for the simulator.
@@ -100,7 +97,6 @@ impl Switches {
         off: u64::MAX,
         lines: LineUse::Never,
         lending: Lending::Never,
-        shuffles: false,
         widens_tlbs: false,
         erratic_seed: None,
     };

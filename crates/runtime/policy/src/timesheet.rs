@@ -2,7 +2,7 @@
 //!
 //! Each vCPU keeps a sheet of its own, and hands it in now and then, so that a short slice touches nothing shared.
 
-use spanvm_units::{GuestTime, VcpuId};
+use spanvm_units::GuestTime;
 
 use crate::{Activity, HEADWAY_INSTRUCTIONS, Space, Tally};
 
@@ -109,19 +109,17 @@ impl Timesheet {
     }
 
     /// All that has been noted, and the wait so far, for the end of an epoch.
-    pub fn close(&mut self, vcpu: VcpuId, now: GuestTime) -> (Tally, Activity) {
+    pub fn close(&mut self, now: GuestTime) -> (Tally, Activity) {
         self.begin_slice(now);
         let tally = Tally { longest_stall: self.stall, longest_fight: self.fight, ..self.take_tally() };
-        let (activity, space) = (Activity { vcpu, ..self.activity }, self.activity.space);
-        (self.activity, self.lead) = (Activity { space, ..Activity::default() }, 0);
+        let activity = self.activity;
+        (self.activity.active, self.lead) = (0, 0);
         (tally, activity)
     }
 
     fn take_tally(&mut self) -> Tally {
-        let Tally { running, active, fighting, .. } = self.tally;
-        let [running, active, fighting] =
-            [running, active, fighting].map(|ticks| ticks.try_into().unwrap_or(u32::MAX));
-        self.activity.add(&Activity { running, active, fighting, ..self.activity });
+        let active = self.tally.active.try_into().unwrap_or(u32::MAX);
+        self.activity.active = self.activity.active.saturating_add(active);
         std::mem::take(&mut self.tally)
     }
 

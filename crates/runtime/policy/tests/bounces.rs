@@ -121,7 +121,7 @@ fn nodes_stop_renting_when_lines_are_used_sparsely_unless_their_pages_would_not_
 #[test]
 fn a_process_that_changes_its_vcpu_is_not_taken_for_threads() {
     let load = |vcpus: &[(u32, u32)]| {
-        let activity = |&(space, active)| Activity { space, active, ..Activity::default() };
+        let activity = |&(space, active)| Activity { space, active };
         Load::of(&Vec::from_iter(vcpus.iter().map(activity)), 100)
     };
     assert_eq!(load(&[(1, 100), (1, 100), (2, 10)]), Load::Threads);

@@ -1,7 +1,7 @@
 //! Telling a vCPU that is stalled from one that is idle or merely slow.
 
 use spanvm_policy::{CachePages, Cpu, Ending, History, Policy, Tally};
-use spanvm_units::{GuestTime, PageNumber, VcpuId};
+use spanvm_units::{GuestTime, PageNumber};
 
 const MILLISECOND: u64 = GuestTime::TICKS_PER_SECOND / 1000;
 const CONTESTED: PageNumber = PageNumber(1);
@@ -18,7 +18,7 @@ fn stall_and_fight(instructions: u64, endings: &[Ending]) -> (u64, u64) {
         policy.on_slice_end(&mut history, now, instructions, ending);
     }
     let end = GuestTime(1000 * MILLISECOND);
-    policy.on_cut(VcpuId(0), &mut history, end);
+    policy.on_cut(&mut history, end);
     let Tally { longest_stall, longest_fight, .. } =
         policy.placer.on_cut(end, CachePages { written: 0, room: 0 }, false, false).tally;
     (longest_stall / MILLISECOND, longest_fight / MILLISECOND)

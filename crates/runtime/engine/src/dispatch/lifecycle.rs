@@ -391,7 +391,7 @@ impl Dispatcher {
 
     fn close_report(&mut self, written_lines: usize, has_exchange: bool) -> Report {
         let (node, now) = (&self.node, self.node.now());
-        self.vcpus.iter_mut().for_each(|state| node.policy.on_cut(state.vcpu.id(), &mut state.history, now));
+        self.vcpus.iter_mut().for_each(|state| node.policy.on_cut(&mut state.history, now));
         let (pages, has_vcpus) =
             (self.memory.cache_pages(node, written_lines), node.kernel_node() == Some(node.id));
         let is_output_pressing =
