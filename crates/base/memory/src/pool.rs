@@ -213,11 +213,6 @@ impl Pool {
         self.free_pages() < self.slack_pages().div_ceil(2)
     }
 
-    /// Whether it is short, or has been and has only just been relieved.
-    pub fn is_full(&self) -> bool {
-        self.free_pages() < 2 * self.slack_pages()
-    }
-
     /// Whether it has more free than a burst of evictions can have left.
     pub fn is_roomy(&self) -> bool {
         self.free_pages() > 4 * self.slack_pages()

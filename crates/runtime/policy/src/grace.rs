@@ -4,8 +4,7 @@
 //! misses to get through, one after another. Nothing that can wait should slow those down or undo them. So for a second:
 //!
 //! - only pages that are missed are rebuilt, since a sweep of the rest makes every miss wait milliseconds;
-//! - nothing is seeded, for the same reason;
-//! - load control is off.
+//! - nothing is seeded, for the same reason.
 //!
 //! But while output is held until the repair is done, the pause lasts as long as that. So the repair then waits only as long as the hold says.
 //! On a slow link a second is too little for a request that waits for ten commits. So exchanges there prolong it, to three at the most.

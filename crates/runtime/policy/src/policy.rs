@@ -360,15 +360,6 @@ impl Policy {
         history.doze.handle_idle(cpu, vcpus, is_booting, now);
     }
 
-    /// Whether workers should prefer one vCPU each, if the cache is full. Where misses are slow, the others would stand still.
-    pub fn controls_load(&self, is_gathered: bool) -> bool {
-        is_gathered
-            && !self.grace.is_failovers()
-            && !self.working_set.is_link_slow()
-            && !self.grains.renting.is_on()
-            && self.uses(Heuristic::LoadControl)
-    }
-
     /// Whether copies should be compressed before they are evicted. Once even that has not made them fit, a hit on a
     /// compressed copy costs more than a line that runahead has found.
     pub fn compresses(&self) -> bool {

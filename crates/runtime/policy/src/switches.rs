@@ -48,7 +48,6 @@ heuristics! {
     Leases "leases" "A node that clears blank memory takes a lease on its extent, and skips the stores",
     Drafts "drafts" "Leases are asked for ahead, and blank memory is read and filled under them with no message for each page",
     ShedFrames "shed-frames" "A new home page that holds only zeros gives its frame back",
-    LoadControl "load-control" "When the cache thrashes, each worker prefers one vCPU",
     Quantum "quantum" "A vCPU that runs a program keeps its core for many slices",
     KernelFirst "kernel-first" "A gathered vCPU that has waited in its kernel resumes before those that run programs",
     WorkerQueues "worker-queues" "Each worker has a run queue of its own",

@@ -53,7 +53,6 @@ fn quick_echoes_on_a_loaded_host_say_that_the_link_is_slow() {
                 is_host_loaded,
             );
         }
-        assert_eq!(policy.controls_load(true), !is_host_loaded);
         policy.working_set.knows_of_slow_link()
     };
     assert_eq!([is_slow(true), is_slow(false)], [true, false]);

@@ -10,7 +10,7 @@ use shuttle::rand::{Rng, thread_rng};
 use shuttle::thread;
 use spanvm_interleavings::{explore, spawn};
 use spanvm_membership::first_view;
-use spanvm_policy::{Effort, Switches};
+use spanvm_policy::Switches;
 use spanvm_units::{Epoch, Member, NodeId, Shape};
 
 use crate::atomic::AtomicUsize;
@@ -88,8 +88,7 @@ impl Node {
             return;
         };
         assert_eq!(self.tasks[slot].fetch_sub(1, SeqCst), 1, "a task is handed out twice");
-        let effort = Effort { instructions: 50_000, misses: thread_rng().gen_range(0..2) };
-        self.scheduler.handle_slice(runner, slot, effort, true, thread_rng().gen_bool(0.5));
+        self.scheduler.handle_slice(runner, 50_000, true);
         if self.slices[slot].fetch_add(1, SeqCst) + 1 < SLICES {
             self.queue(slot, thread_rng().gen_bool(0.7).then_some(runner));
         }

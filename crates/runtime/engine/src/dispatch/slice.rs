@@ -3,7 +3,7 @@
 use spanvm_coherence::TlbId;
 use spanvm_cpu::{Delegation, Exit, Hart, Lookup, Want};
 use spanvm_memory::Frame;
-use spanvm_policy::{Advice, Cpu, Effort, Ending, HEADWAY_INSTRUCTIONS, Heuristic, History, Miss};
+use spanvm_policy::{Advice, Cpu, Ending, HEADWAY_INSTRUCTIONS, Heuristic, History, Miss};
 use spanvm_profile::Count;
 use spanvm_units::{Access, GuestTime, LineNumber, PageNumber, Words};
 
@@ -194,10 +194,7 @@ impl Slice<'_> {
             .history
             .quantum
             .handle_slice(instructions, exit != Exit::Limit || awaits_homes || instructions < full_slice / 2);
-        let effort = Effort { instructions, misses: matches!(exit, Exit::Miss { .. }).into() };
-        let is_thrashing =
-            exit != Exit::Spin && node.policy.controls_load(node.runs_alone()) && node.cx.pool.is_full();
-        node.scheduler.handle_slice(&mut self.worker.runner, self.slot, effort, cpu.is_user, is_thrashing);
+        node.scheduler.handle_slice(&mut self.worker.runner, instructions, cpu.is_user);
         let ending = match exit {
             _ if awaits_homes => Ending::Homes,
             Exit::Limit => Ending::Preempted,

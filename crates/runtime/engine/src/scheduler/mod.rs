@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 
 use crossbeam_queue::SegQueue;
 use spanvm_membership::View;
-use spanvm_policy::{Effort, Heuristic, LastLook, Quantum, Staffing};
+use spanvm_policy::{Heuristic, LastLook, Quantum, Staffing};
 use spanvm_sync::Mutex;
 use spanvm_units::{Epoch, GuestTime, ViewId};
 
@@ -106,7 +106,6 @@ pub(crate) struct Scheduler {
 
 impl Scheduler {
     pub fn new(cx: &Context, view: &View, since: Epoch, slots: usize) -> Self {
-        let budget_pages = view.member(cx.me).map_or(0, |me| me.budget_pages.into());
         let cores = cx.host.cores();
         let queues = if slots > cores && cx.switches.is_on(Heuristic::WorkerQueues) { cores } else { 1 };
         let (boosted, crossing, spinning, alarms) = Default::default();
@@ -115,7 +114,7 @@ impl Scheduler {
             boosted,
             crossing,
             background: Background::new(Staffing::new(cx.switches, cores)),
-            queues: RunQueues::new(slots, queues, budget_pages),
+            queues: RunQueues::new(slots, queues),
             minders: Minders::new(if slots <= cores { cores } else { 0 }),
             spinning,
             orders_spinners: slots > CROWDED_SLOTS_PER_CORE * cores
@@ -151,20 +150,12 @@ impl Scheduler {
         }
     }
 
-    /// A worker has run a vCPU. If the node `is_thrashing`, it does better to let few of them run much.
-    pub fn handle_slice(
-        &self,
-        worker: &mut Runner,
-        slot: usize,
-        slice: Effort,
-        is_user: bool,
-        is_thrashing: bool,
-    ) {
+    /// A worker has run a vCPU for so many instructions.
+    pub fn handle_slice(&self, worker: &mut Runner, instructions: u64, is_user: bool) {
         worker.has_run_program |= is_user;
-        let instructions = slice.instructions.max(SPINNERS_TURN_INSTRUCTIONS / 16);
+        let instructions = instructions.max(SPINNERS_TURN_INSTRUCTIONS / 16);
         worker.instructions_since_spinner += instructions;
         worker.last_look.handle_slice(instructions);
-        self.queues.handle_slice(&mut worker.cursor, slot, slice, is_thrashing);
     }
 
     /// A worker has done a piece of background work, of which more may be left.
@@ -259,7 +250,7 @@ impl Scheduler {
         let is_queue_empty = self.queues.begin_turn(&mut worker.cursor);
         if let Some(Kept { task, rank, .. }) = worker.kept.take() {
             self.queues.adopt(&worker.cursor, task);
-            let goes_on = || rank != Rank::Ordinary && self.queues.lets_keep_core(&worker.cursor, task);
+            let goes_on = || rank != Rank::Ordinary && self.queues.lets_keep_core(&worker.cursor);
             if is_guests_turn && (is_queue_empty || goes_on()) && self.boosted.is_empty() {
                 return Some(task);
             }

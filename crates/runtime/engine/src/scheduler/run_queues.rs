@@ -2,10 +2,8 @@
 //!
 //! Moving a vCPU to another core costs more than a short slice takes. So where vCPUs outnumber cores, each worker has
 //! a queue of its own. It steals from another's only when it has had nothing to do for a while, or to even them out.
-//! [Load control](LoadControl) may name one vCPU on a queue that is *preferred*, and gets most turns.
 
 use crossbeam_queue::SegQueue;
-use spanvm_policy::{Effort, LoadControl, Term};
 use spanvm_sync::atomic::Ordering::Relaxed;
 use spanvm_sync::atomic::{AtomicBool, AtomicUsize};
 
@@ -13,9 +11,6 @@ use super::{Rank, Task};
 
 /// One turn in this many goes to the ordinary vCPUs first, and another to those that resume.
 const FAIR_TURN: u32 = 8;
-/// And one in this many is not for the preferred vCPU.
-const UNPREFERRED_TURN: u32 = 5;
-const NOBODY: usize = usize::MAX;
 /// One turn in this many begins with a look at the other queues.
 const BALANCING_TURN: u32 = 32;
 /// How often in a row a worker must have found its own queue empty.
@@ -25,12 +20,10 @@ pub(super) struct RunQueues {
     all: Box<[RunQueue]>,
     /// For each slot, the queue of the worker that ran it last.
     by_slot: Box<[AtomicUsize]>,
-    load_control: LoadControl,
 }
 
+#[derive(Default)]
 struct RunQueue {
-    preferred_slot: AtomicUsize,
-    preferred: SegQueue<Task>,
     pinning: SegQueue<Task>,
     resuming: SegQueue<Task>,
     ordinary: SegQueue<Task>,
@@ -44,7 +37,6 @@ pub(super) struct Cursor {
     pub number: usize,
     turns: u32,
     fruitless_tries: u32,
-    term: Term,
 }
 
 impl Cursor {
@@ -54,13 +46,9 @@ impl Cursor {
 }
 
 impl RunQueues {
-    pub fn new(slots: usize, count: usize, budget_pages: u64) -> Self {
-        let all = (0..count).map(|_| RunQueue::new()).collect();
-        Self {
-            all,
-            by_slot: (0..slots).map(|slot| (slot % count).into()).collect(),
-            load_control: LoadControl::new(budget_pages),
-        }
+    pub fn new(slots: usize, count: usize) -> Self {
+        let all = (0..count).map(|_| RunQueue::default()).collect();
+        Self { all, by_slot: (0..slots).map(|slot| (slot % count).into()).collect() }
     }
 
     pub fn are_empty(&self) -> bool {
@@ -71,23 +59,9 @@ impl RunQueues {
         let slot = if let Task::Vcpu(slot) = task { Some(slot) } else { None };
         let queue = &self.all[slot.map_or(0, |slot| self.by_slot[slot].load(Relaxed))];
         match rank {
-            _ if slot == Some(queue.preferred_slot.load(Relaxed)) => queue.preferred.push(task),
             Rank::Pinning => queue.pinning.push(task),
             Rank::Resuming => queue.resuming.push(task),
             _ => queue.ordinary.push(task),
-        }
-    }
-
-    /// A worker has run a vCPU, which becomes its preferred one if the cache thrashes and it has none.
-    pub fn handle_slice(&self, cursor: &mut Cursor, slot: usize, slice: Effort, is_thrashing: bool) {
-        let preferred_slot = &self.all[self.own(cursor)].preferred_slot;
-        let current = preferred_slot.load(Relaxed);
-        let is_candidate =
-            is_thrashing && self.by_slot[slot].load(Relaxed) == self.own(cursor) && self.all.len() > 1;
-        let is_chosen = self.load_control.on_slice(&mut cursor.term, slice, current == slot, is_candidate);
-        let next = is_chosen.map_or(current, |is_chosen| if is_chosen { slot } else { NOBODY });
-        if next != current {
-            preferred_slot.store(next, Relaxed);
         }
     }
 
@@ -103,7 +77,7 @@ impl RunQueues {
             && let Some(task) = self
                 .others(cursor)
                 .filter(is_neglected)
-                .find_map(|queue| queue.pop(cursor.turns / BALANCING_TURN * UNPREFERRED_TURN))
+                .find_map(|queue| queue.pop(cursor.turns / BALANCING_TURN))
         {
             self.adopt(cursor, task);
             own.pinning.push(task);
@@ -111,32 +85,23 @@ impl RunQueues {
         own.is_empty()
     }
 
-    /// Whether a task may go on with its quantum: only ordinary ones wait. A preferred vCPU may not, since it has most
-    /// turns already, and the others get only one slice from each of theirs.
-    pub fn lets_keep_core(&self, cursor: &Cursor, task: Task) -> bool {
+    /// Whether a task may go on with its quantum: only ordinary ones wait.
+    pub fn lets_keep_core(&self, cursor: &Cursor) -> bool {
         let own = &self.all[self.own(cursor)];
-        let is_preferred = task == Task::Vcpu(own.preferred_slot.load(Relaxed));
-        !is_preferred && own.preferred.is_empty() && own.pinning.is_empty() && own.resuming.is_empty()
+        own.pinning.is_empty() && own.resuming.is_empty()
     }
 
     pub fn pop(&self, cursor: &mut Cursor) -> Option<Task> {
         let own = &self.all[self.own(cursor)];
-        let keeps_core = cursor.term.keeps_core(cursor.fruitless_tries);
-        let task = if keeps_core {
-            own.preferred.pop()
-        } else {
-            own.pop(cursor.turns).or_else(|| self.steal(cursor))
-        };
+        let task = own.pop(cursor.turns).or_else(|| self.steal(cursor));
         cursor.fruitless_tries = if task.is_some() { 0 } else { cursor.fruitless_tries.saturating_add(1) };
         task
     }
 
-    /// A task is this worker's from now on, unless it is another's preferred vCPU.
+    /// A task is this worker's from now on.
     pub fn adopt(&self, cursor: &Cursor, task: Task) {
         if let Task::Vcpu(slot) = task
-            && let queue = self.by_slot[slot].load(Relaxed)
-            && queue != self.own(cursor)
-            && self.all[queue].preferred_slot.load(Relaxed) != slot
+            && self.by_slot[slot].load(Relaxed) != self.own(cursor)
         {
             self.by_slot[slot].store(self.own(cursor), Relaxed);
         }
@@ -158,28 +123,15 @@ impl RunQueues {
 }
 
 impl RunQueue {
-    fn new() -> Self {
-        let (preferred, pinning, resuming, ordinary, is_attended) = Default::default();
-        Self { preferred_slot: NOBODY.into(), preferred, pinning, resuming, ordinary, is_attended }
-    }
-
     fn len(&self) -> usize {
         self.pinning.len() + self.resuming.len() + self.ordinary.len()
     }
 
     fn is_empty(&self) -> bool {
-        self.preferred.is_empty()
-            && self.pinning.is_empty()
-            && self.resuming.is_empty()
-            && self.ordinary.is_empty()
+        self.pinning.is_empty() && self.resuming.is_empty() && self.ordinary.is_empty()
     }
 
     fn pop(&self, turn: u32) -> Option<Task> {
-        let preferred = (!turn.is_multiple_of(UNPREFERRED_TURN)).then(|| self.preferred.pop()).flatten();
-        preferred.or_else(|| self.pop_others(turn)).or_else(|| self.preferred.pop())
-    }
-
-    fn pop_others(&self, turn: u32) -> Option<Task> {
         let first = match turn % FAIR_TURN {
             0 => &self.ordinary,
             1 => &self.resuming,
