@@ -28,9 +28,15 @@ const LONGEST_GAP_LAPS: u32 = 4;
 const MOST_PAGES: usize = 64;
 /// Most of these are only the kernel's.
 const MOST_BUFFERS: usize = 32;
-/// So many laps that write a page which has bounced earn a turn. They take long enough for the votes that have waited.
-const LAPS_PER_TURN: u32 = 12;
-const TURN: Duration = Duration::from_millis(10);
+/// So many laps that write a page which has bounced earn a loop's first turn, and each later one.
+const LAPS_FOR_FIRST_TURN: u32 = 12;
+const LAPS_PER_TURN: u32 = 4;
+/// Fetching the pages, and the votes that are repeated, cost a busy home milliseconds for each turn. So a turn that is used up is
+/// followed by one twice as long.
+const SHORTEST_TURN: Duration = Duration::from_millis(10);
+const LONGEST_TURN: Duration = Duration::from_millis(40);
+/// Others then have the pages for at least this part of the time that it took.
+const TURN_PER_PAUSE: u32 = 4;
 /// A vCPU that misses more far pages in a turn has left its loop.
 const MOST_MISSES_PER_TURN: u32 = 12;
 
@@ -43,10 +49,15 @@ pub struct Calls {
     buffers: VecDeque<PageNumber>,
     laps_for_turn: u32,
     turn: Option<Turn>,
+    /// How long the next turn is, if that is more than the shortest.
+    next_turn: Duration,
+    /// The earliest that it may begin, once this loop has had one.
+    paused_until: Option<Duration>,
 }
 
 #[derive(Debug)]
 struct Turn {
+    since: Duration,
     until: Duration,
     misses: u32,
     kept: Vec<PageNumber>,
@@ -69,7 +80,7 @@ impl Calls {
 
     /// A long chunk has committed.
     pub fn handle_long_chunk(&mut self) {
-        (self.laps_in_a_row, self.laps_for_turn) = (0, 0);
+        (self.laps_in_a_row, self.laps_for_turn, self.paused_until) = (0, 0, None);
         self.buffers.clear();
     }
 
@@ -110,11 +121,15 @@ impl Calls {
     pub fn handle_writes(&mut self, mut pages: impl Iterator<Item = PageNumber>, now: Duration) -> bool {
         let has_bounced = |page| self.pages.get(&page).is_some_and(|rent| rent.price > LEAST_PRICE);
         self.laps_for_turn += u32::from(self.are_looping() && pages.any(has_bounced));
-        let begins = self.laps_for_turn >= LAPS_PER_TURN;
+        let begins = match self.paused_until {
+            None => self.laps_for_turn >= LAPS_FOR_FIRST_TURN,
+            Some(until) => self.laps_for_turn >= LAPS_PER_TURN && now >= until,
+        };
         if begins {
             self.pages.values_mut().for_each(|rent| (rent.paid, rent.taken_at) = (0, None));
+            let until = now + self.next_turn.max(SHORTEST_TURN);
             (self.laps_for_turn, self.turn) =
-                (0, Some(Turn { until: now + TURN, misses: 0, kept: Vec::new() }));
+                (0, Some(Turn { since: now, until, misses: 0, kept: Vec::new() }));
         }
         begins
     }
@@ -147,8 +162,12 @@ impl Calls {
     }
 
     /// The turn is over.
-    pub fn end_turn(&mut self) {
-        self.turn = None;
+    pub fn end_turn(&mut self, now: Duration) {
+        let Some(Turn { since, until, .. }) = self.turn.take() else { return };
+        let (end, length) = (now.min(until), until - since);
+        self.paused_until = Some(end + (end - since) / TURN_PER_PAUSE);
+        self.next_turn =
+            if now >= until { LONGEST_TURN.min(2 * length) } else { length.min(4 * (end - since)) };
     }
 }
 

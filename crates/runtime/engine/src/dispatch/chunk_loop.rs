@@ -71,7 +71,7 @@ pub(super) fn end_turn_if_due(guest: &Dispatcher, state: &mut VcpuState, exit: E
     let Some(chunker) = state.chunker.as_mut().filter(|chunker| chunker.calls.has_turn()) else { return };
     let misses_own = matches!(exit, Exit::Miss { page, .. } if chunker.calls.keeps(page));
     if chunker.open.is_some() || misses_own || matches!(exit, Exit::Idle | Exit::Spin) {
-        chunker.calls.end_turn();
+        chunker.calls.end_turn(guest.node.host_time());
         guest.memory(|memory| memory.end_turn(state.vcpu.id()));
     }
 }
