@@ -5,13 +5,14 @@
 
 use std::sync::Arc;
 
+use spanvm_memory::prefetch;
 use spanvm_planted::planted;
 use spanvm_units::{LineNumber, Words};
 
 use crate::{Change, Proposal};
 
 const LEAST_BUCKETS: usize = 2;
-const BUCKETS_PER_HOLD: usize = 2;
+const BUCKETS_PER_HOLD: usize = 4;
 /// A table that has become empty is halved, if it was so many times too large for its last chunk.
 const MOST_EXCESS: usize = 16;
 
@@ -51,15 +52,32 @@ struct Chunk<T> {
 struct Node {
     /// That of its change, in the proposal.
     position: u32,
+    key: Key,
     previous: Link,
     next: Link,
 }
+
+/// A hash of a change's line, whose lowest bit says whether it writes. A chain is followed with no look at the proposals.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Key(u32);
 
 /// A chunk's slot, and one of its nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Link(u32, u32);
 
 const END: Link = Link(u32::MAX, 0);
+
+impl Key {
+    #[inline]
+    fn new(line: LineNumber, writes: bool) -> Self {
+        Self((line.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> u32::BITS) as u32 & !1 | u32::from(writes))
+    }
+
+    #[inline]
+    fn of(change: Change) -> Self {
+        Self::new(change.line(), change.writes())
+    }
+}
 
 impl Hold {
     /// Whether two chunks cannot have these at once, whatever their bounds.
@@ -104,7 +122,13 @@ impl<T> Holds<T> {
             self.chunks.push(None);
             Slot(self.chunks.len() as u32 - 1)
         });
-        let nodes = positions.iter().map(|&position| Node { position, previous: END, next: END }).collect();
+        let node = |&position| Node {
+            position,
+            key: Key::of(proposal.change_at(position)),
+            previous: END,
+            next: END,
+        };
+        let nodes = positions.iter().map(node).collect();
         self.chunks[slot.0 as usize] =
             Some(self.link(slot, Chunk { proposal: proposal.clone(), nodes, tag }));
         slot
@@ -114,11 +138,11 @@ impl<T> Holds<T> {
     pub fn remove(&mut self, slot: Slot, mut on_end: impl FnMut(Change)) -> T {
         let Chunk { proposal, mut nodes, tag } =
             self.chunks[slot.0 as usize].take().expect("the slot is in use");
+        nodes.iter().for_each(|node| self.expect_key(node.key));
         for index in 0..nodes.len() {
-            let Node { position, previous, next } = nodes[index];
-            let change = proposal.change_at(position);
+            let Node { position, key, previous, next } = nodes[index];
             let link = if previous == END {
-                self.head(change)
+                self.head(key)
             } else {
                 &mut self.node(previous, slot, &mut nodes).next
             };
@@ -126,7 +150,7 @@ impl<T> Holds<T> {
             if next != END {
                 self.node(next, slot, &mut nodes).previous = previous;
             }
-            on_end(change);
+            on_end(proposal.change_at(position));
         }
         self.count -= nodes.len();
         self.free_slots.push(slot);
@@ -140,35 +164,47 @@ impl<T> Holds<T> {
         tag
     }
 
+    /// A change is about to be looked for. Many such hints in a row overlap the host's misses.
+    #[inline]
+    pub fn expect(&self, change: Change) {
+        self.expect_key(Key::of(change));
+    }
+
     /// Whether nothing that shares a bucket with a change could be in its way.
     #[inline]
     pub fn is_clear_for(&self, change: Change) -> bool {
-        let [reader, writer] = self.heads[self.bucket_of(change.line())];
+        let [reader, writer] = self.heads[self.bucket_of(Key::of(change))];
         writer == END && (reader == END || !change.writes())
     }
 
     /// The changes to a line that write it, and those that do not if they are wanted too.
     pub fn on(&self, line: LineNumber, with_readers: bool) -> impl Iterator<Item = (Slot, Change<'_>)> {
-        let [reader, writer] = self.heads[self.bucket_of(line)];
-        let all = self.chain(writer).chain(self.chain(if with_readers { reader } else { END }));
+        let [reader, writer] = self.heads[self.bucket_of(Key::new(line, false))];
+        let readers = self.chain(if with_readers { reader } else { END }, Key::new(line, false));
+        let all = self.chain(writer, Key::new(line, true)).chain(readers);
         all.filter(move |(_, change)| change.line() == line)
     }
 
-    fn chain(&self, mut link: Link) -> impl Iterator<Item = (Slot, Change<'_>)> {
+    /// The changes in a chain that have a key.
+    fn chain(&self, mut link: Link, key: Key) -> impl Iterator<Item = (Slot, Change<'_>)> {
         std::iter::from_fn(move || {
-            let chunk = self.chunks.get(link.0 as usize)?.as_ref().expect("a link leads to a chunk");
-            let (slot, node) = (Slot(link.0), chunk.nodes[link.1 as usize]);
-            link = node.next;
-            Some((slot, chunk.proposal.change_at(node.position)))
+            loop {
+                let chunk = self.chunks.get(link.0 as usize)?.as_ref().expect("a link leads to a chunk");
+                let (slot, node) = (Slot(link.0), chunk.nodes[link.1 as usize]);
+                link = node.next;
+                if node.key == key {
+                    return Some((slot, chunk.proposal.change_at(node.position)));
+                }
+            }
         })
     }
 
     /// Puts each node of a chunk that is not yet in its slot at the head of its chain.
     fn link(&mut self, slot: Slot, mut chunk: Chunk<T>) -> Chunk<T> {
         for index in 0..chunk.nodes.len() {
-            let (position, own) = (chunk.nodes[index].position, Link(slot.0, index as u32));
-            let next = std::mem::replace(self.head(chunk.proposal.change_at(position)), own);
-            chunk.nodes[index] = Node { position, previous: END, next };
+            let (node, own) = (chunk.nodes[index], Link(slot.0, index as u32));
+            let next = std::mem::replace(self.head(node.key), own);
+            chunk.nodes[index] = Node { previous: END, next, ..node };
             if next != END {
                 self.node(next, slot, &mut chunk.nodes).previous = own;
             }
@@ -186,14 +222,18 @@ impl<T> Holds<T> {
     }
 
     #[inline]
-    fn head(&mut self, change: Change) -> &mut Link {
-        let bucket = self.bucket_of(change.line());
-        &mut self.heads[bucket][usize::from(change.writes())]
+    fn head(&mut self, key: Key) -> &mut Link {
+        let bucket = self.bucket_of(key);
+        &mut self.heads[bucket][key.0 as usize & 1]
     }
 
     #[inline]
-    fn bucket_of(&self, line: LineNumber) -> usize {
-        (line.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - self.heads.len().trailing_zeros()))
-            as usize
+    fn expect_key(&self, key: Key) {
+        prefetch(self.heads.as_ptr().wrapping_add(self.bucket_of(key)).addr());
+    }
+
+    #[inline]
+    fn bucket_of(&self, key: Key) -> usize {
+        (key.0 >> (u32::BITS - self.heads.len().trailing_zeros())) as usize
     }
 }

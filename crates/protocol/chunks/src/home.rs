@@ -154,6 +154,7 @@ impl<P: FarPages> Home<P> {
     ) -> Vote {
         assert!(!self.prepared.contains_key(&holder), "a vCPU has one chunk at a time");
         self.awaiting_pages.remove(&holder);
+        positions.iter().for_each(|&position| self.holds.expect(proposal.change_at(position)));
         let (mut lacking, mut is_stale, mut writes, mut rival) = (FxHashSet::default(), false, false, None);
         for change in positions.iter().map(|&position| proposal.change_at(position)) {
             let is_recalled = !self.recalled.is_empty() && self.recalled.contains_key(&change.page());

@@ -157,6 +157,11 @@ impl Call<'_> {
             return Err(Refused::Misplaced("a second chunk from one vCPU"));
         }
         far.pages.expect(proposal.lines());
+        // A vote that fails takes no hold, and the host's misses come before any lock is taken.
+        let stale = self.stale_lines(proposal, false);
+        if stale.iter().len() > 0 {
+            return Ok(Answer::Stale(stale));
+        }
         let has_room = !node.is_protected() || self.memory.common.undo.has_room_for_lines(node);
         let mut parts = Parts::new();
         for (part, positions) in Groups::of(proposal.changes(), far.parts()).iter() {
@@ -177,20 +182,23 @@ impl Call<'_> {
 
     /// One part has not said yes. This finds all that is stale or lacking in any, so that one more try may do.
     fn decline(&mut self, proposal: &Proposal, vote: Vote) -> Answer {
+        let stale = self.stale_lines(proposal, true);
+        if vote == Vote::Stale || stale.iter().len() > 0 { Answer::Stale(stale) } else { Answer::Busy }
+    }
+
+    /// The lines that are not as a chunk saw them. The pages that it lacks may be asked for.
+    fn stale_lines(&mut self, proposal: &Proposal, wants_pages: bool) -> Lines {
         let mut stale = Vec::new();
         for change in proposal.changes() {
             let (line, page, access) = (change.line(), change.page(), change.access());
             match self.look_at(line, access) {
                 Some(words) if change.holds_for(&words) => {}
                 Some(words) => stale.push((line, bytemuck::cast(words))),
-                None => self.change(page, |shard| shard.want_for_chunks(page, access)),
+                None if wants_pages => self.change(page, |shard| shard.want_for_chunks(page, access)),
+                None => {}
             }
         }
-        if vote == Vote::Stale || !stale.is_empty() {
-            Answer::Stale(stale.into_iter().collect())
-        } else {
-            Answer::Busy
-        }
+        stale.into_iter().collect()
     }
 
     /// Applies the chunk that is prepared, or a `later` one that its holds cover.
