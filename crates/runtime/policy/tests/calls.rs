@@ -74,3 +74,24 @@ fn turn_keeps_only_the_loops_pages_and_ends_with_its_time_or_in_a_table() {
     assert!(!calls.handle_far_miss(10 * MILLISECOND));
     assert_eq!(calls.handle_whole_write(PageNumber(7), 10 * MILLISECOND), None);
 }
+
+#[test]
+fn turns_that_are_used_up_get_longer_and_others_get_a_pause_after_each() {
+    let (mut calls, mut now, mut laps) = (Calls::default(), Duration::ZERO, 0..);
+    // Laps take a millisecond. Returns how long the pause was, and how long the turn might be.
+    let mut take_turn = |used: u32| {
+        let paused_at = now;
+        while !calls.has_turn() {
+            let lap = laps.next().unwrap();
+            takings(&mut calls, lap..lap + 1, |_| 7);
+            now += MILLISECOND;
+            calls.handle_writes([PageNumber(7)].into_iter(), now);
+        }
+        let times = (now - paused_at, calls.handle_whole_write(PageNumber(7), now).unwrap() - now);
+        now += used * MILLISECOND;
+        calls.end_turn(now);
+        (times.0.as_millis(), times.1.as_millis())
+    };
+    let times = [10, 20, 40, 500, 1, 1].map(&mut take_turn);
+    assert_eq!(times, [(17, 10), (4, 20), (5, 40), (10, 40), (4, 40), (4, 10)]);
+}

@@ -21,7 +21,7 @@ use std::time::{Duration, Instant};
 use nix::sys::resource::{UsageWho, getrusage};
 use spanvm_engine::{Engine, Worked, Worker};
 use spanvm_policy::Heuristic;
-use spanvm_policy::workers::{AdaptiveSpin, LoadLook, Throttle};
+use spanvm_policy::workers::{AdaptiveSpin, LoadLook, Rush, Throttle};
 use spanvm_transport::Refused;
 use spanvm_units::{Lane, NodeId};
 
@@ -70,6 +70,7 @@ pub(crate) fn start(pool: &Arc<WorkerPool>, engine: &Arc<Engine>, origin: Instan
             worked_at: Duration::ZERO,
             polled_at: Duration::ZERO,
             was_task_short: false,
+            polls_in_a_row: 0,
             is_busy_poller: false,
             throttle: Throttle::default(),
             pulse: pool.watchdog.watch(),
@@ -93,6 +94,8 @@ struct WorkerThread {
     worked_at: Duration,
     was_task_short: bool,
     polled_at: Duration,
+    /// How many of its polls have found messages, since one that found none or its last task.
+    polls_in_a_row: u32,
     is_busy_poller: bool,
     throttle: Throttle,
     pulse: Arc<Pulse>,
@@ -127,13 +130,15 @@ impl WorkerThread {
             if !self.was_task_short {
                 self.pool.poller_demand.on_long_task(now);
             }
-            (self.worked_at, began) = (now, now);
+            (self.worked_at, began, self.polls_in_a_row) = (now, now, 0);
             // A vCPU that spins gets two slices in a row only if nothing else can run.
             let is_dry = (last, worked) == (Worked::Spun, Worked::Spun);
             let is_relieved = worked == Worked::Yes
                 && now - self.polled_at < LONGEST_RELIEF
                 && self.pool.has_spare_poller();
-            if !is_relieved && (is_dry || !self.is_holding() || now - self.polled_at >= SHORT_SLICE) {
+            if is_relieved && self.pool.rush.is_on(now) {
+                began = self.help_with_rush();
+            } else if !is_relieved && (is_dry || !self.is_holding() || now - self.polled_at >= SHORT_SLICE) {
                 self.flush_overdue();
                 let had_message = self.attend(now, last != Worked::No);
                 if is_dry && !had_message && !self.pool.transport.flush_one() {
@@ -152,6 +157,17 @@ impl WorkerThread {
             }
             last = worked;
         }
+    }
+
+    /// Answers until nothing is left, or for a while, and returns the time.
+    fn help_with_rush(&mut self) -> Duration {
+        self.flush_overdue();
+        for _ in (0..Rush::MOST_POLLS).take_while(|_| self.poll(None)) {
+            self.flush_overdue();
+        }
+        self.engine.handle_time();
+        self.polled_at = self.origin.elapsed();
+        self.polled_at
     }
 
     /// Serves as the dedicated poller for as long as one is needed, and returns the time.
@@ -278,6 +294,8 @@ impl WorkerThread {
             let had_message = self.poll(None);
             self.engine.handle_time();
             self.polled_at = self.origin.elapsed();
+            self.polls_in_a_row = if had_message { self.polls_in_a_row.saturating_add(1) } else { 0 };
+            self.pool.rush.on_polls(self.polls_in_a_row, self.polled_at);
             if self.engine.has_work() {
                 break;
             }

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use spanvm_policy::workers::{BusyPollWindow, HostLoad, Neighbours, PollLease, PollerDemand};
+use spanvm_policy::workers::{BusyPollWindow, HostLoad, Neighbours, PollLease, PollerDemand, Rush};
 use spanvm_policy::{Heuristic, Switches};
 use spanvm_transport::Transport;
 use spanvm_units::{Lane, NodeId, PAGE_BYTES};
@@ -43,6 +43,7 @@ pub(crate) struct WorkerPool {
     pub(super) has_busy_poller: AtomicBool,
     pub(super) poll_lease: PollLease,
     pub(super) poller_demand: PollerDemand,
+    pub(super) rush: Rush,
     pub(super) dedicated_polls: AtomicU64,
     pub watchdog: Arc<Watchdog>,
 }
@@ -64,6 +65,7 @@ impl WorkerPool {
             has_busy_poller: false.into(),
             poll_lease: PollLease::default(),
             poller_demand: PollerDemand::default(),
+            rush: Rush::default(),
             dedicated_polls: 0.into(),
             watchdog: Watchdog::start(),
         }

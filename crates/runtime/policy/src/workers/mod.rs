@@ -7,6 +7,7 @@ mod dedicated_poller;
 mod host_load;
 mod neighbours;
 mod poll_lease;
+mod rush;
 mod throttle;
 
 pub use busy_poll::{AdaptiveSpin, BusyPollWindow};
@@ -14,4 +15,5 @@ pub use dedicated_poller::PollerDemand;
 pub use host_load::{CoreTime, HostLoad, LoadLook};
 pub use neighbours::Neighbours;
 pub use poll_lease::PollLease;
+pub use rush::Rush;
 pub use throttle::Throttle;
