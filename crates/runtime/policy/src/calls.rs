@@ -7,7 +7,8 @@
 //!
 //! A page that the loop writes may also have words that every other thread's chunks read, as the main thread's stack does. Laps on
 //! lines are ten times as slow as on pages, and each vote of those threads would take the page back. So the loop takes *turns*: for some
-//! milliseconds it runs on whole pages, and keeps those that it writes, while the votes wait. Between turns it runs some laps on lines.
+//! milliseconds it runs on whole pages, and keeps those that it writes, while the votes wait. Between turns it runs on lines, for
+//! some laps and some time.
 
 use std::collections::VecDeque;
 use std::time::Duration;
