@@ -4,6 +4,7 @@
 //! move would empty every cache. Threads that fight for locks undo chunk after chunk, and those that keep calling the kernel vote
 //! all the time. Both get less done than one node's cores would. So they are gathered, for twice as long each time in a row.
 //! So are vCPUs behind slow links, if they wait so much that one node's cores would do, and for as long as those do. Gathered, they at least need no votes.
+//! A vCPU that has fallen far behind gathers them too. If all then get far less done, they stay only until it has caught up.
 //! When no lines have been fetched for a while, or one node might hold the table, [`Steering`](crate::Steering) decides.
 //!
 //! A table may fit one node and still be *dear* there: every cut sends home each page that has had one store, or many threads keep
@@ -23,6 +24,8 @@ const INSTRUCTIONS_PER_VOTE: u64 = 1_000;
 const FIGHT_BEFORE_GATHERING: u64 = SECOND / 2;
 /// Chunks take so long to warm up behind slow links.
 const WAIT_BEFORE_GATHERING: u64 = 3 * SECOND;
+/// Each vCPU has had its turns by then.
+const CATCHING_UP: u64 = SECOND / 2;
 const SHORTEST_STAY: u64 = 2 * SECOND;
 const LONGEST_STAY: u64 = 32 * SECOND;
 /// A fight is not the next in a row if chunks have run for this long since the last.
@@ -61,6 +64,8 @@ pub struct FarSteering {
     waited_for: u64,
     quiet_for: u64,
     stay: u64,
+    /// The speed of the window that gathered them.
+    spread_speed: u64,
     dearness: Dearness,
 }
 
@@ -105,7 +110,8 @@ impl FarSteering {
                 self.choose(&window).filter(|&course| course == Course::Gather || !must_stay_gathered);
             if course != self.course {
                 let Self { now, stay, dearness, .. } = *self;
-                *self = Self { course, now, since: now, stay, dearness, ..Self::default() };
+                let spread_speed = window.speed();
+                *self = Self { course, now, since: now, stay, spread_speed, dearness, ..Self::default() };
             }
         }
         self.course
@@ -139,7 +145,11 @@ impl FarSteering {
             || window.longest_fight >= LONGEST_FIGHT
             || window.longest_stall >= LONGEST_STALL;
         let must_stay = self.now - self.since < self.stay || self.waited_for > 0;
+        let is_in_vain = self.now - self.since >= CATCHING_UP
+            && window.speed() < self.spread_speed / 2
+            && !(window.has_stall() || window.is_link_slow || window.is_host_loaded || window.is_repairing);
         match self.course {
+            Some(Course::Gather) if has_table && is_in_vain && self.waited_for == 0 => Some(Course::Spread),
             Some(Course::Gather) if must_stay && window.offer.is_some() => self.course,
             Some(Course::Spread) if is_stuck && window.offer.is_some() => {
                 let times = if window.is_link_slow { SLOW_LINK_TIMES } else { 1 };

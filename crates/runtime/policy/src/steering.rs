@@ -298,7 +298,8 @@ impl Tally {
                 || self.outgrows_one_node())
     }
 
-    fn speed(&self) -> u64 {
+    /// In instructions a millisecond.
+    pub(crate) fn speed(&self) -> u64 {
         self.instructions.saturating_mul(MILLISECOND) / self.elapsed.max(1)
     }
 

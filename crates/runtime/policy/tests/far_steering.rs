@@ -143,3 +143,25 @@ fn a_table_that_is_dear_to_one_node_spreads_them_until_it_has_long_been_quiet() 
         assert_eq!(next_change(steering, quiet()), Some((249, None)));
     }
 }
+
+#[test]
+fn a_vcpu_that_falls_behind_gathers_them_only_until_it_has_caught_up_if_that_slows_all() {
+    let behind = Tally { longest_stall: 8 * WINDOW_TICKS, ..busy() };
+    let slowed = Tally { instructions: 20_000_000, lost_chunks: 0, ..busy() };
+    let stay_for = |gathered| {
+        let steering = &mut FarSteering::default();
+        assert_eq!(next_change(steering, busy()), Some((1, SPREAD)));
+        assert_eq!(next_change(steering, behind), Some((1, GATHER)));
+        next_change(steering, gathered)
+    };
+    assert_eq!(stay_for(slowed), Some((5, SPREAD)));
+    for kept in [
+        busy(),
+        Tally { longest_stall: 2 * WINDOW_TICKS, ..slowed },
+        Tally { is_link_slow: true, ..slowed },
+        Tally { is_host_loaded: true, ..slowed },
+        Tally { is_repairing: true, ..slowed },
+    ] {
+        assert_eq!(stay_for(kept), Some((20, SPREAD)));
+    }
+}
