@@ -127,7 +127,8 @@ pub struct Grains {
     /// Whether no program ran on several vCPUs at once in the last epoch. What rivals take is then no sign of a fight.
     lacks_threads: AtomicBool,
     copies_quiet_regions: bool,
-    /// Whether the cache could hold several times the pages that are rented.
+    /// How many pages the cache could hold, and whether that is several times those that are rented.
+    room_pages: usize,
     is_roomy: bool,
     window_fetches: u64,
     fetches: Fetches,
@@ -160,6 +161,7 @@ impl Grains {
             has_programs: false.into(),
             lacks_threads: false.into(),
             copies_quiet_regions: false,
+            room_pages: 0,
             is_roomy: false,
             regions: Regions::new(if usage.are_in_chunks() { ram_pages } else { 0 }),
             scatter: Scatter::new(cache_pages, if usage.are_in_chunks() { count } else { 0 }),
@@ -406,7 +408,8 @@ impl Grains {
     pub(crate) fn on_tally(&self, tally: &Tally, load: Load) {
         self.lacks_threads.store(load != Load::Threads, Relaxed);
         let are_spread = !self.is_gathered && self.may_use_chunks();
-        if are_spread && !self.renting.ends_as_sparse(tally, load) && tally.is_busy_with_lines {
+        let is_roomy = self.has_room_for(tally.rented_pages as usize);
+        if are_spread && !self.renting.ends_as_sparse(tally, load, is_roomy) && tally.is_busy_with_lines {
             self.renting.join();
         }
     }
@@ -429,8 +432,8 @@ impl Grains {
     /// At a cut, the cache could have so many pages. If that is about enough for all quiet regions, they are copied.
     pub fn on_room(&mut self, pages: usize, switches: Switches) {
         let do_fit = self.regions.only_read_pages_elsewhere() <= pages + pages / 4;
-        self.is_roomy =
-            ROOM_PER_RENTED_PAGE * self.regions.used_pages() < pages && pages >= LEAST_ROOMY_PAGES;
+        self.room_pages = pages;
+        self.is_roomy = self.has_room_for(self.regions.used_pages());
         self.copies_quiet_regions = do_fit && self.are_far() && switches.is_on(Heuristic::QuietCopies);
     }
 
@@ -449,6 +452,10 @@ impl Grains {
     /// Only programs run in chunks, so a guest that has none owns its lines.
     pub(crate) fn may_use_chunks(&self) -> bool {
         self.usage == LineUse::Chunks && self.has_programs.load(Relaxed)
+    }
+
+    fn has_room_for(&self, rented_pages: usize) -> bool {
+        rented_pages < self.room_pages / ROOM_PER_RENTED_PAGE && self.room_pages >= LEAST_ROOMY_PAGES
     }
 
     /// Says whether the page has just been bought.

@@ -3,6 +3,7 @@
 //! It starts to when its cache *thrashes*, which is when vCPUs keep waiting for ever different pages that it has lost. It stops when few
 //! lines are fetched, when they mostly just buy their pages, or when they keep coming from so few pages that the cache might hold them all. If that proves wrong,
 //! it asks for four times the evidence the next time. Spread nodes also stop, all together, when their programs use lines *sparsely*.
+//! So does one that has ample room for all that a lone thread uses.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -155,12 +156,12 @@ impl Renting {
     }
 
     /// Takes all nodes' tally of an epoch in which the vCPUs were spread. Says whether that has ended renting.
-    pub(crate) fn ends_as_sparse(&self, tally: &Tally, load: Load) -> bool {
+    pub(crate) fn ends_as_sparse(&self, tally: &Tally, load: Load, is_roomy: bool) -> bool {
         let evidence = &mut *self.evidence.lock();
-        let is_sparse = tally.relies_on_lines
-            && (tally.instructions / SPARSE_INSTRUCTIONS_PER_LINE > tally.fetched_lines
-                || load == Load::Processes)
+        let is_sparse = (tally.instructions / SPARSE_INSTRUCTIONS_PER_LINE > tally.fetched_lines
+            || load == Load::Processes)
             && tally.rented_pages < u64::from(self.cache_pages) / 2;
+        let is_sparse = tally.relies_on_lines && (is_sparse || load == Load::Light && is_roomy);
         evidence.sparse_ticks =
             if is_sparse { evidence.sparse_ticks.saturating_add(tally.elapsed) } else { 0 };
         let ends = evidence.sparse_ticks >= SPARSE_TICKS;

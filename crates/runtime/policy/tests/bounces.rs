@@ -1,6 +1,8 @@
 //! Which pages are far while programs share little.
 
-use spanvm_policy::{Activity, Cpu, Grain, Grains, History, LineUse, Load, Policy, Situation, Tally};
+use spanvm_policy::{
+    Activity, Cpu, Grain, Grains, History, LineUse, Load, Policy, Report, Situation, Switches, Tally,
+};
 use spanvm_units::{Epoch, GuestTime, PageNumber};
 
 const SECOND: u64 = GuestTime::TICKS_PER_SECOND;
@@ -116,6 +118,24 @@ fn nodes_stop_renting_when_lines_are_used_sparsely_unless_their_pages_would_not_
     };
     assert!(!rents_after(50_000, 1000));
     assert!(rents_after(500_000, 1000) && rents_after(50_000, 30_000));
+}
+
+#[test]
+fn a_lone_thread_takes_whole_pages_where_there_is_ample_room_for_them() {
+    let rents_after = |threads, rented_pages, room_pages| {
+        let (mut policy, busy) =
+            (spread_node(), Tally { has_booted: true, is_busy_with_lines: true, ..Tally::default() });
+        policy.on_tally(&busy);
+        policy.grains.on_room(room_pages, Switches::default());
+        let tally =
+            Tally { relies_on_lines: true, elapsed: SECOND, fetched_lines: 10_000, rented_pages, ..busy };
+        let activities = vec![Activity { space: 1, active: SECOND as u32 }; threads];
+        policy.placer.on_report(Report { tally, activities, ..Report::default() });
+        policy.on_tally(&policy.placer.decide(false));
+        policy.grains.are_far()
+    };
+    assert!(!rents_after(1, 20_000, 70_000));
+    assert!(rents_after(4, 20_000, 70_000) && rents_after(1, 30_000, 70_000) && rents_after(1, 1000, 10_000));
 }
 
 #[test]
