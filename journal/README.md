@@ -76,6 +76,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [lone-scans](lone-scans.md), [walkers](walkers.md) | What lone threads wait for, and why following several chains at once is not in the product. |
 | [lone-tables](lone-tables.md) | What each of idba's slow stretches waits for, a lone thread's buffer and rehash, and what a node holds beyond its cap. |
 | [heaps-and-turns](heaps-and-turns.md) | abyss's private heaps, its reader's turns, and tables that are dear to one node. |
+| [steering-by-trace](steering-by-trace.md) | Short gatherings for a vCPU that is behind, and whole pages for a lone thread with room. |
 | [progress-in-chunks](progress-in-chunks.md), [loops-of-calls](loops-of-calls.md), [quiet-regions](quiet-regions.md) | Chunks that keep failing, loops of system calls, and copies of tables that are only read. |
 | [links](links.md) | Learned links, scans of arrays, and long passes. |
 | [refused-work](refused-work.md) | Speed work that was reverted, and which entries describe it. |
