@@ -115,6 +115,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [starvation](starvation.md) | Why the vCPU that takes the interrupts did no work. |
 | [stalls-in-repair](stalls-in-repair.md) | Why a guest stood still while parity was rebuilt and seeded. |
 | [ablation](ablation.md) | Timing the absence of 26 heuristics, and why none was deleted. |
+| [deletions](deletions.md) | The heuristics that far memory has replaced, and what keeps the others. |
 | [profile](profile.md) | Making the time visible. |
 | [judging-an-assembly](judging-an-assembly.md) | Choosing reads, and deciding that contigs are right. |
 
