@@ -4,6 +4,7 @@
 //! So a gathered node times its round trips, and while they are slow:
 //!
 //! - a copy that it has written often lately stays writable through epochs that leave it alone;
+//! - it evicts idle copies before busy ones, and keeps more of them when a repair takes its room;
 //! - it tells its backup its *working set* now and then. Whichever node the vCPUs are gathered on next, be it in a
 //!   later view, is given that list, and prefetches all of it at once.
 //!
@@ -109,7 +110,13 @@ impl WorkingSet {
         self.is_link_slow.load(Relaxed)
     }
 
-    /// Whether that is so, or this node's chunks are behind one, or it has a list, which only a slow link leads to.
+    /// How few copies a shard keeps, where a quick link would have it keep the `usual` number. A node that spills has an eighth
+    /// of its budget for copies and undo, and a quarter of that may not even hold the kernel's busy pages.
+    pub fn least_copies(&self, usual: usize) -> usize {
+        if self.is_link_slow() { usual.max(WORKING_SET_PAGES_PER_SHARD.min(2 * usual)) } else { usual }
+    }
+
+    /// Whether the link is slow, or this node's chunks are behind one, or it has a list, which only a slow link leads to.
     pub fn knows_of_slow_link(&self) -> bool {
         let state = self.state.lock();
         self.is_link_slow() || state.slow_beside_chunks >= SLOW_BESIDE_CHUNKS || !state.pages.is_empty()

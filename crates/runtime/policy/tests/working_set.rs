@@ -41,6 +41,15 @@ fn list_that_comes_right_behind_the_vcpus_says_that_the_link_is_slow() {
 }
 
 #[test]
+fn small_cache_keeps_more_copies_behind_a_slow_link() {
+    let policy = Policy::default();
+    let least = || [1, 20, 40, 1000].map(|usual| policy.working_set.least_copies(usual));
+    assert_eq!(least(), [1, 20, 40, 1000]);
+    policy.working_set.on_hint(Duration::ZERO, OTHER, list(), true, false);
+    assert_eq!(least(), [2, 40, 64, 1000]);
+}
+
+#[test]
 fn quick_echoes_on_a_loaded_host_say_that_the_link_is_slow() {
     let is_slow = |is_host_loaded| {
         let policy = Policy::default();

@@ -247,7 +247,7 @@ impl Model for Protocol {
 impl State {
     fn new(vcpus_per_node: &[usize]) -> Self {
         let node = |&vcpus: &usize| Node {
-            page_cache: Printed::new(PageCache::new(1)),
+            page_cache: Printed::new(PageCache::default()),
             copy: false,
             vcpus: [0, 1].map(|vcpu| (vcpu < vcpus).then(Vcpu::default)),
             unmapping: None,
@@ -495,7 +495,7 @@ fn let_the_intruder_through(page_cache: &mut PageCache<()>, out: &mut Vec<Holder
     page_cache.handle_grant(INTRUDER, Access::Read, Place::Copy(()), out).expect("it was requested");
     // Often, since the turn mostly falls on the intruder, which is pinned.
     for _ in 0..600 {
-        if page_cache.has_surplus()
+        if page_cache.copies() > 1
             && let Some(page) = page_cache.choose_copy()
         {
             page_cache.evict(page, out);

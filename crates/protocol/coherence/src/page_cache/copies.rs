@@ -10,6 +10,8 @@ use spanvm_units::{Access, PageNumber};
 use super::{Busy, HolderAction, Out, PageCache, Reason, TlbSet};
 
 const MOST_RANKED: usize = 4096;
+/// One instruction may ask for its page twice: to read it, and to write it.
+const MOST_IDLE_USES: u8 = 2;
 
 impl<F: Copy> PageCache<F> {
     /// The `count` most used of some thousands of its pages, be they copies or the home's own, in that order.
@@ -35,14 +37,24 @@ impl<F: Copy> PageCache<F> {
         self.cache.len()
     }
 
-    /// Whether any copy could be evicted.
-    pub fn has_surplus(&self) -> bool {
-        self.cache.len() > self.least_copies
-    }
-
     /// The copy whose turn it is to be evicted or compressed, unless that is busy.
     pub fn choose_copy(&mut self) -> Option<PageNumber> {
         self.cache.choose(|page| self.busy.contains_key(&page))
+    }
+
+    /// The same, but a copy that has been asked for again and again is passed over, at the cost of a quarter of its count.
+    ///
+    /// Otherwise a copy is spared only once it has been evicted and missed. So a cache that shrinks in a new view would first
+    /// give up the busiest, which came first.
+    pub fn choose_idle_copy(&mut self) -> Option<PageNumber> {
+        loop {
+            let page = self.choose_copy()?;
+            let uses = &mut self.held.get_mut(&page).expect("a copy is held").uses;
+            if *uses <= MOST_IDLE_USES {
+                return Some(page);
+            }
+            *uses -= uses.div_ceil(4);
+        }
     }
 
     /// Starts to give up a copy, unless it is busy.

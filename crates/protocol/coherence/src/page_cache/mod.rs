@@ -95,7 +95,6 @@ pub struct PageCache<F> {
     busy: FxHashMap<PageNumber, Busy>,
     writable: FxHashSet<PageNumber>,
     cache: Cache,
-    least_copies: usize,
 }
 
 /// Sixteen bytes, which is half of all that a touched page costs its home.
@@ -176,13 +175,14 @@ impl TlbSet {
     }
 }
 
-impl<F: Copy> PageCache<F> {
-    /// No pages. Eviction will leave `least_copies`, however short of room the node is.
-    pub fn new(least_copies: usize) -> Self {
+impl<F> Default for PageCache<F> {
+    fn default() -> Self {
         let (held, busy, writable, cache) = Default::default();
-        Self { held, busy, writable, cache, least_copies }
+        Self { held, busy, writable, cache }
     }
+}
 
+impl<F: Copy> PageCache<F> {
     /// A page's frame, if it can be used now. Whoever writes to a copy must get it from [`PageCache::access`].
     pub fn lookup(&self, page: PageNumber, access: Access) -> Option<F> {
         self.held

@@ -25,6 +25,8 @@ pub(super) struct Cache {
     pub actions: Vec<HolderAction<Frame>>,
     pub recent_writes: RecentWrites,
     compressed: CompressedCopies,
+    /// Eviction leaves so many, unless the node's room is used up.
+    least_copies: usize,
     /// For each page that is being revoked, how many TLBs that are in use still have it.
     revoking: FxHashMap<PageNumber, usize>,
     /// Pages that are wanted for writing with more than an ordinary claim.
@@ -36,7 +38,15 @@ impl Cache {
     pub fn new(least_copies: usize) -> Self {
         let (actions, recent_writes, revoking, claims) = Default::default();
         let compressed = CompressedCopies::new(least_copies);
-        Self { pages: PageCache::new(least_copies), actions, recent_writes, compressed, revoking, claims }
+        Self {
+            pages: PageCache::default(),
+            actions,
+            recent_writes,
+            compressed,
+            least_copies,
+            revoking,
+            claims,
+        }
     }
 
     pub fn leave(self) -> (PageCache<Frame>, CompressedCache) {
@@ -175,12 +185,14 @@ impl Cache {
 
     /// Starts to compress or to evict some copies, unless the last are still leaving the TLBs. Says whether it has.
     pub fn trim(&mut self, node: &LocalNode) -> bool {
-        let Self { pages, compressed, actions, revoking, .. } = self;
+        let Self { pages, compressed, actions, revoking, least_copies, .. } = self;
+        let working_set = &node.policy.working_set;
         let evictions =
             if revoking.is_empty() || node.cx.pool.is_nearly_empty() { EVICTIONS_AT_ONCE } else { 0 };
         let is_exhausted = node.cx.pool.is_exhausted();
         for _ in 0..evictions {
-            let has_surplus = pages.has_surplus() || is_exhausted && pages.copies() > 1;
+            let has_surplus = pages.copies() > working_set.least_copies(*least_copies)
+                || is_exhausted && pages.copies() > 1;
             let is_due = |&(_, cost): &_| advice::is_too_idle(cost, pages.copies()) || !has_surplus;
             match compressed.find_idle().filter(is_due) {
                 Some((page, _)) if pages.is_compressed(page) => pages.evict(page, actions),
@@ -188,7 +200,12 @@ impl Cache {
                 Some((page, _)) => compressed.remove(node, page),
                 None if has_surplus => {
                     compressed.tick();
-                    match pages.choose_copy() {
+                    let chosen = if working_set.is_link_slow() {
+                        pages.choose_idle_copy()
+                    } else {
+                        pages.choose_copy()
+                    };
+                    match chosen {
                         Some(page) if node.policy.compresses() => pages.compress(page, actions),
                         Some(page) => pages.evict(page, actions),
                         None => {}
