@@ -16,6 +16,9 @@
 //! another second, and so does the planned view that follows it. Repair still has half of the time. Every node has the
 //! same tallies, so all of them wait together: a miss is quick only while no node is busy.
 //!
+//! On a slow link, a repair that fills the queues makes every miss and commit several times as long, with no vCPU stalled. So it
+//! *gives way* there, with shorter queues and about two thirds of its speed, for two seconds after a view begins or an exchange goes on.
+//!
 //! Nodes do not all hear of a planned view in the same epoch. Once one has stopped for it, the guest gains nothing by a wait.
 
 use std::time::Duration;
@@ -27,6 +30,10 @@ use crate::timesheet::LONGEST_STALL_TICKS;
 
 const GRACE_FROM_VIEWS: Duration = Duration::from_secs(3);
 const LENGTH_TICKS: u64 = GuestTime::TICKS_PER_SECOND;
+/// Longer than the load that a repair itself puts on a host is remembered.
+const GIVES_WAY_TICKS: u64 = 2 * LENGTH_TICKS;
+/// A guest that writes more in an epoch fills a slow link by itself.
+const MOST_LIGHTLY_WRITTEN_PAGES: u64 = 1_024;
 
 /// What a node puts off for the guest's sake, and until which host time.
 #[derive(Clone, Copy, Debug, Default)]
@@ -41,6 +48,8 @@ pub struct RecoveryGrace {
     ticks_to_renewal: u64,
     /// For how long an exchange may still prolong a failover's grace.
     ticks_to_prolong: u64,
+    /// Since the view began, or an exchange waited for a commit that neither the guest's writes nor the host's load made slow.
+    ticks_since_exchange: u64,
 }
 
 impl RecoveryGrace {
@@ -56,12 +65,18 @@ impl RecoveryGrace {
             was_renewed: false,
             ticks_to_renewal: LENGTH_TICKS,
             ticks_to_prolong: 2 * LENGTH_TICKS,
+            ticks_since_exchange: 0,
         }
     }
 
     /// Whether rebuilding and seeding should wait.
     pub fn defers_rebuild(self) -> bool {
         self.repair_waits_until.is_some() && !self.is_repair_awaited
+    }
+
+    /// Whether they should give way, after an epoch with this tally.
+    pub fn slows_repair(self, tally: &Tally) -> bool {
+        tally.is_link_slow && !tally.is_repair_awaited && self.ticks_since_exchange < GIVES_WAY_TICKS
     }
 
     /// Whether a planned view should wait.
@@ -93,6 +108,12 @@ impl RecoveryGrace {
     /// Takes all nodes' tally of the last epoch. Says whether another grace begins.
     pub fn handle_tally(&mut self, tally: &Tally, now: Duration) -> bool {
         self.is_repair_awaited = tally.is_repair_awaited;
+        let would_gain = tally.written_pages <= MOST_LIGHTLY_WRITTEN_PAGES && !tally.is_host_loaded;
+        self.ticks_since_exchange = if tally.has_exchange && would_gain {
+            0
+        } else {
+            self.ticks_since_exchange.saturating_add(tally.elapsed)
+        };
         // However long the epochs are, repair runs in every other one.
         self.ticks_to_renewal = self.ticks_to_renewal.saturating_sub(tally.elapsed.min(LENGTH_TICKS));
         self.ticks_to_prolong = self.ticks_to_prolong.saturating_sub(tally.elapsed);

@@ -90,3 +90,23 @@ fn exchange_on_a_slow_link_prolongs_a_failovers_grace_to_three_seconds_and_no_mo
     };
     assert_eq!([deferring_epochs(true), deferring_epochs(false)], [28, 9]);
 }
+
+#[test]
+fn repair_on_a_slow_link_gives_way_to_a_new_view_and_to_exchanges_that_would_gain() {
+    let slows_after = |epochs, tally: Tally| {
+        let mut grace = RecoveryGrace::default();
+        (0..epochs).for_each(|_| _ = grace.handle_tally(&tally, Duration::ZERO));
+        grace.slows_repair(&tally)
+    };
+    let exchange = Tally { has_exchange: true, is_link_slow: true, ..epoch(true, false) };
+    assert!(slows_after(100, exchange));
+    for other in [
+        Tally { has_exchange: false, ..exchange },
+        Tally { written_pages: 5_000, ..exchange },
+        Tally { is_host_loaded: true, ..exchange },
+    ] {
+        assert!(slows_after(19, other) && !slows_after(20, other));
+    }
+    assert!(!slows_after(1, Tally { is_link_slow: false, ..exchange }));
+    assert!(!slows_after(1, Tally { is_repair_awaited: true, ..exchange }));
+}

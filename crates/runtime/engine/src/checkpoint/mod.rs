@@ -308,13 +308,14 @@ impl Checkpoints {
         let (state, now) = (&mut *self.0.lock(), node.host_time());
         let (took, read_pages) = (now - state.cut_at, std::mem::take(&mut state.read_pages));
         state.pace.handle_commit(undo_bytes, now);
-        state.read_window.handle_commit(state.pace.weighted_commit(now), read_pages);
+        state.read_window.handle_commit(took, state.pace.weighted_commit(now), read_pages);
         node.count(Count::CommitMicros, took.as_micros() as u64);
         tracing::debug!(
             lasted = ?state.cut_at - state.committed_at,
             ?took,
             limit_pages = state.pace.limit_pages(),
             read_pages,
+            window = state.read_window.pages(),
             whole = state.is_whole,
             instructions = node.cx.meter.total(Count::Instructions),
             misses = node.cx.meter.total(Count::Misses),
@@ -347,6 +348,9 @@ impl State {
                 {
                     self.pace.hurry(tally.is_link_slow);
                 }
+                let gives_way =
+                    node.policy.uses(Heuristic::RecoveryGrace) && node.policy.grace.slows_repair(&tally);
+                self.read_window.set_giving_way(gives_way);
                 self.send_checkpoints(node, have_moved, out);
             }
             Step::SendBulkMarkers => self.markers.send(node, &mut self.epochs, Lane::Bulk, None),
