@@ -9,7 +9,7 @@
 
 #include "runner.h"
 
-enum { PAGE_BYTES = 4096, READ_BYTES = 1 << 20, BATCH_BYTES = 128 << 10, SYS_CACHESTAT = 451 };
+enum { PAGE_BYTES = 4096, READ_BYTES = 1 << 20, VISIT_READ_BYTES = 2 * MAX_DATA_BYTES, BATCH_BYTES = 128 << 10, SYS_CACHESTAT = 451 };
 
 // Both are used over and over, so each of their pages goes to its home only once in an epoch.
 static _Alignas(PAGE_BYTES) uint64_t words[READ_BYTES / 8];
@@ -71,11 +71,13 @@ static size_t read_words(FILE *file, const char *path, size_t offset, size_t wan
 uint64_t read_file(FILE *file, const char *path, size_t *bytes, const char *name) {
     uint64_t digest = 1;
     size_t offset = 0, start = 0, filled = 0;
+    // Each page of the buffer is new to a visit, and so may cost it a round trip, during which it keeps the job off its vCPU.
+    const size_t read_bytes = getpid() == 1 ? READ_BYTES : VISIT_READ_BYTES;
     char *end = batch;
     rewind(file);
     for (size_t count = MAX_DATA_BYTES; count == MAX_DATA_BYTES; offset += count) {
-        if (offset % READ_BYTES == 0)
-            filled = read_words(file, path, start = offset, MIN(READ_BYTES, *bytes - offset));
+        if (offset % read_bytes == 0)
+            filled = read_words(file, path, start = offset, MIN(read_bytes, *bytes - offset));
         count = MIN(MAX_DATA_BYTES, start + filled - offset);
         char *data = begin_record(end, (struct header){.kind = DATA, .number = offset, .data_bytes = count}, name ?: "");
         digest = mix_and_copy(digest, words + (offset - start) / 8, count, data);
