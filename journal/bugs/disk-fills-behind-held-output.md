@@ -11,3 +11,6 @@ The hold leaves 1.4 s for everything that follows it.
 Two earlier scripts had 2.6 to 4.9 s in six runs each, and were not kept.
 Since [zeros became holes](formatting-fills-the-nodes.md), its block has a byte in every 16 KiB, and it takes 2.4 to 3.9 s on a loaded machine. A block of noise, which fills the slow link, took 2.6 to 5.2 s.
 Two at once on four cores took over 5 s in 3 runs of 27, and in 8 of 26 before that change. The three that were looked at had noticed the loss only after 1.5 s, and given the copy up after 3.5.
+
+On four cores of its own, as `make test` runs it, six runs took 2.4 to 3.0 s, and all noticed the loss after 0.4. With keepalives made to count for nothing, three took 3.5 to 3.7 s, of which the full disk's patience was 1.1 to 1.5.
+The loss comes 3.2 to 4.4 s after the start, and keepalives count only once a peer has been heard for 3 s. So a quicker boot would take the slow way too, and still have over a second to spare. Nothing was changed.

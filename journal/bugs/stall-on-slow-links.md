@@ -45,5 +45,32 @@ A cluster whose nodes have unequal cores can still move the vCPUs away from the 
 
 **A further cost.** A loaded host counts as a slow link, and now and then [one whose cores are merely shared does too](shared-cores-taken-for-a-slow-link.md).
 
-**It is not gone.** In a whole run of the tests at 07cf3845, on seed 658588, vCPU 0 stood still for 6.1 s after one node's power cut. Three runs of nearly the same code had worst waits of 3.7, 3.9 and 4.6 s.
-That record has not been examined. Since [programs get lines behind slow links](../slow-tables.md), a vCPU that has fallen behind there no longer falls back to pages, which is one thing to rule out. The script stays in the gate.
+## It came back
+
+In a whole run of the tests at 07cf3845, vCPU 0 stood still for 6.1 s after a power cut. We logged every slice of `slow-unheld`, with its miss and its wait, on four cores.
+
+**The failover itself was not the trouble.** With one parity it takes 1.6 s to notice a loss, and output is back 0.3 to 0.8 s later. The longest wait is that, added to an answer that was slow with no fault. Two of the three waits of over 5 s had no fault in them at all.
+
+| What made an answer slow | How it was seen | Change | By itself |
+|---|---|---|---|
+| Four nodes with two parities spill, and the gathered one's cache shrinks to 1,300 copies. Eviction learns only from misses, and forgets at each view. So the kernel's pages went first, since they had come first. | For 3.5 s all four vCPUs missed the kernel's code and data, 600 pages a second. | On a slow link a copy that has been asked for over twice is passed over, and a small cache keeps twice as many. | With the first part alone, such misses fell to 40 to 75 a second. With both, one such view still had 430. |
+| A repair's least window of 512 pages filled the links' queues. | A miss took 8 to 18 ms where it takes 3.2, a commit 70 to 110 for 12, and a synced file 2 s. | While exchanges go on, the window starts at 64, and halves when a commit takes twice the quickest. | Windows of 64, 128, 256 and 512 in turn: misses of 4.8, 6.2, 6.9 and 8.1 ms, and 32, 34, 45 and 44 thousand pages a second. |
+| Since results go [past the page cache](../data-in-and-out.md), each `cp` read through a new buffer of 1 MiB. It has a real-time priority, so the job's thread on that vCPU waited for each of those pages. | One vCPU alone stood still for 3.4 and 5.1 s, mostly in `clear_page`. The second was vCPU 0 around a power cut, as in the failed run. | A visit reads 32 KiB at a time. | 248 pages fewer for each `cp`, by arithmetic. |
+
+| Build | The longest wait of each run, s |
+|---|---|
+| Before | 4.5, 5.0 |
+| Compression even while the node rents, and windows in turn. Not kept. | 5.9, 4.2 |
+| Busy copies kept, and a first rule for the window | 4.0, 3.3 |
+| The window grows only after four steady commits | 5.1, 3.3 |
+| And the small buffer | 3.2, 3.8 |
+
+Those are seeds 658588 and 11, with four to seven losses in a run. All but the first run and the last row had the log, which costs some time.
+
+**Wrong guesses.** We suspected the lines that a stalled vCPU [now gets behind slow links](../slow-tables.md), and then that renting ends compression. Lines do begin when the cache shrinks, but the kernel's pages were lost without them too.
+And a window that grew after any quick commit took the queue of a view's first prefetch for the link's own delay, and went up to 1,024 pages.
+
+**Cost.** Protection came back 7.9 to 8.8 s after a loss with no parity to spare, where it took 7.2 to 10.6. A repair that output waits for does not give way.
+
+**Held output is as it was.** In `slow` it waits 5.4 to 6.9 s: 1.6 to notice, and the rest for about 100,000 pages. In the loss that was looked at, two of the four nodes did all the reading, and one read alone for the last 1.5 s.
+All links together carried 100 MB/s, of the 260 that they could. A layout that spreads those reads would be the cure, and was not tried.
