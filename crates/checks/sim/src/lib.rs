@@ -170,6 +170,8 @@ pub struct Coverage {
     pub spared_marks: u64,
     /// How often the logs have lapsed.
     pub lapses: u64,
+    /// How many of those two logs have noted.
+    pub noted_lapses: u64,
     /// Logs that were dropped, and begun anew.
     pub mended_logs: u64,
     /// Resumes in which the node with the devices had no good replica.
@@ -285,6 +287,7 @@ impl std::ops::AddAssign for Coverage {
         self.refused_recoveries += other.refused_recoveries;
         self.spared_marks += other.spared_marks;
         self.lapses += other.lapses;
+        self.noted_lapses += other.noted_lapses;
         self.mended_logs += other.mended_logs;
         self.resumes_without_own_copy += other.resumes_without_own_copy;
         self.confirmed_input += other.confirmed_input;

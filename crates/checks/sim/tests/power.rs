@@ -51,7 +51,7 @@ fn output_goes_on_without_one_bad_log_and_never_without_two() {
 #[test]
 fn logs_that_may_lapse_never_hold_output_and_are_good_again_afterwards() {
     let coverage = exchange(0..24, Faults::PowerAndLapses, Frames::Plenty);
-    assert!(coverage.lapses > 3 && coverage.resumes > 5);
+    assert!(coverage.lapses > 3 && coverage.noted_lapses > 0 && coverage.resumes > 5);
 }
 
 #[test]
@@ -90,6 +90,7 @@ fn planted_bugs_are_caught() {
 fn planted_bugs_beside_bad_logs_are_caught() {
     assert_caught("hasty-lateness", "power-and-all", &["calls its log late"]);
     assert_caught("never-lapses", "power-and-lapses", &["hold the output"]);
+    assert_caught("unnoted-lapse", "power-and-lapses", &["behind their notes"]);
     assert_caught("unconfirmed-input", "power-and-all", &["asked for again"]);
     for bug in
         ["spared-in-repair", "spared-log-decides", "dropped-log-freed", "restore-point-beside-late-log"]

@@ -49,7 +49,8 @@ pub enum Request {
     /// A client `claims` the streams until its first [`Progress`](crate::Downstream::Progress), and never again.
     Attach { run: RunId, view: ViewId, wanted: Offsets, client: ClientId, claims: bool },
     /// Opens a session that carries only the frames of the station `mac`, and heartbeats. There may be any number.
-    Visit { run: RunId, view: ViewId, mac: [u8; 6] },
+    /// Unless the visitor `notes_marks` in a state folder, its frames wait until the redo logs have noted them.
+    Visit { run: RunId, view: ViewId, mac: [u8; 6], notes_marks: bool },
     /// Begins to take a member out.
     Drain { run: RunId, node: NodeId },
     /// Says that these silent members are gone for good.

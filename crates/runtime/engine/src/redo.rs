@@ -52,7 +52,12 @@ impl RedoLog {
         self.writer.lock().mark()
     }
 
-    /// That, and the members whose logs are late.
+    /// No recovery goes back behind this mark, even if nobody else has noted it. Only the node with the devices knows that in a lapse.
+    pub fn floor(&self) -> Point {
+        self.writer.lock().floor()
+    }
+
+    /// The mark, and the members whose logs are late.
     pub fn durability(&self) -> Durability {
         self.writer.lock().durability()
     }

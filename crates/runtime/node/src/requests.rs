@@ -65,8 +65,8 @@ fn answer_all(node: &Node, mut client: ClientStream) -> Result<(), WireError> {
                 }
                 Err(refusal) => Reply::Refused(refusal),
             },
-            Request::Visit { run, view, mac } => match guest_of(node, run) {
-                Ok(guest) => return Visit { node, run, guest: &guest, view, mac }.serve(client),
+            Request::Visit { run, view, mac, notes_marks } => match guest_of(node, run) {
+                Ok(guest) => return Visit { node, run, guest: &guest, view, mac, notes_marks }.serve(client),
                 Err(refusal) => Reply::Refused(refusal),
             },
             Request::Relay { run, to } => {

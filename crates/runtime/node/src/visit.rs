@@ -17,6 +17,8 @@ use crate::{account, spending};
 
 /// A visitor that is refused comes again, and one that has given up must not keep a thread through a freeze.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// How often the logs' notes are looked at, by a visitor that waits for them.
+const NOTE_INTERVAL: Duration = Duration::from_millis(2);
 
 pub(crate) struct Visit<'a> {
     pub node: &'a Node,
@@ -24,6 +26,7 @@ pub(crate) struct Visit<'a> {
     pub guest: &'a Guest,
     pub view: ViewId,
     pub mac: [u8; 6],
+    pub notes_marks: bool,
 }
 
 impl Visit<'_> {
@@ -66,6 +69,9 @@ impl Visit<'_> {
         while let Some(frames) =
             guest.with_board(self.view, |board, released| switch.take_frames(board, released, &port))
         {
+            if !frames.is_empty() && !self.await_notes(writer, &mut next_heartbeat)? {
+                break;
+            }
             // The status comes first, so that the visitor notes that the snapshot is spent, and the durable mark, before it sees anything.
             let has_new_mark = !frames.is_empty() && guest.durability().map(|it| it.mark) != told_mark;
             if Instant::now() >= next_heartbeat || has_new_mark {
@@ -79,5 +85,21 @@ impl Visit<'_> {
                 guest.wait_for_change(changes, next_heartbeat.saturating_duration_since(Instant::now()));
         }
         Ok(())
+    }
+
+    /// Waits until no recovery could take back what has been released, unless the view ends first. Only lapsed logs have to catch up.
+    fn await_notes(&self, writer: &mut ClientWriter, next_heartbeat: &mut Instant) -> Result<bool, WireError> {
+        let Some(log) = self.guest.redo_log().filter(|_| !self.notes_marks) else { return Ok(true) };
+        let mark = log.mark();
+        while log.floor() < mark {
+            if Instant::now() >= *next_heartbeat {
+                let status = account::status(self.run, self.guest).filter(|it| it.roster.view == self.view);
+                let Some(status) = status else { return Ok(false) };
+                wire::send(writer, &Downstream::Status(Box::new(status)))?;
+                *next_heartbeat = Instant::now() + HEARTBEAT;
+            }
+            thread::sleep(NOTE_INTERVAL);
+        }
+        Ok(true)
     }
 }

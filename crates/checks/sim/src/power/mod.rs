@@ -64,6 +64,9 @@ pub(crate) struct Power {
     mark: Point,
     /// Whether that is only a commit, since the logs have lapsed.
     has_lapsed: bool,
+    /// The mark with which the last lapse began, and the newest that the logs are said to show by themselves.
+    lapsed_at: Point,
+    floor: Point,
     /// When the mark last moved, or the guest last lacked a node.
     moved_at: Duration,
     /// The commit from which on any one folder may be missing, unless a member has been lost since.
@@ -260,11 +263,8 @@ impl World {
 
     /// A log may call itself late only for what has been done to its disk or its node.
     pub fn note_mark(&mut self, id: NodeId) -> Result<(), Violation> {
-        let Some(Durability { mark, late, has_lapsed, .. }) =
-            self.nodes[&id].host.redo_log().map(|it| it.durability())
-        else {
-            return Ok(());
-        };
+        let Some(log) = self.nodes[&id].host.redo_log() else { return Ok(()) };
+        let (Durability { mark, late, has_lapsed, .. }, floor) = (log.durability(), log.floor());
         let excuse = &mut self.power.drives.entry(id).or_default().excused_until;
         excuse.take_if(|end| self.now > *end + AFTERMATH && !late.contains(&id));
         ensure!(
@@ -276,8 +276,18 @@ impl World {
             (self.power.redundant_from, self.power.has_had_late_log) = (None, true);
         }
         if (mark, !has_lapsed) > (self.power.mark, !self.power.has_lapsed) {
-            self.coverage.lapses += u64::from(has_lapsed && !self.power.has_lapsed);
+            if has_lapsed && !self.power.has_lapsed {
+                self.coverage.lapses += 1;
+                self.power.lapsed_at = mark;
+            }
             (self.power.mark, self.power.has_lapsed, self.power.moved_at) = (mark, has_lapsed, self.now);
+        }
+        let before = self.power.floor;
+        self.power.floor = floor.max(before);
+        // The worst moment for a cut is when a command with no state folder is first shown something of a lapse.
+        if self.power.has_lapsed && before < self.power.lapsed_at && self.power.lapsed_at <= floor {
+            self.coverage.noted_lapses += 1;
+            self.probe()?;
         }
         Ok(())
     }

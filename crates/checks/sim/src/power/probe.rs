@@ -48,6 +48,11 @@ impl World {
         surveys: &[Survey],
         lacks_folder: bool,
     ) -> Result<Option<Recovery>, Violation> {
+        if let Some(Ok(Recovery { point, .. })) =
+            self.power.has_lapsed.then(|| Recovery::choose(surveys, Point::default()))
+        {
+            ensure!(point >= self.power.floor, "the logs alone go back to {point:?}, behind their notes");
+        }
         // Only the client and the copies of the disks are sure to know of a lapse.
         let shown = if self.power.has_lapsed { self.power.mark } else { Point::default() };
         let recovery = Recovery::choose(surveys, shown).map_err(|why| why.to_string()).and_then(|mut it| {

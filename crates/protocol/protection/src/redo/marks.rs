@@ -42,6 +42,8 @@ pub enum News {
     Lapsed(Point),
     /// To all: how often the sender has become late, or has ceased to be.
     Late(u64),
+    /// To the node with the devices: the sender has synced a note of this mark, which came in a lapse.
+    Noted(Point),
 }
 
 /// Consecutive restore points of one view, which all spare the same member or none.
@@ -55,6 +57,30 @@ pub struct Span {
 /// What each member has last said that it has synced.
 #[derive(Debug, Default)]
 pub(super) struct Spans(BTreeMap<NodeId, Span>);
+
+/// How far back a recovery could go that knows only the logs.
+#[derive(Debug, Default)]
+pub(super) struct Floor {
+    point: Point,
+    notes: BTreeMap<NodeId, Point>,
+}
+
+impl Floor {
+    pub fn point(&self) -> Point {
+        self.point
+    }
+
+    pub fn raise(&mut self, point: Point) {
+        self.point = self.point.max(point);
+    }
+
+    /// It takes two notes, since one folder may be missing.
+    pub fn handle_note(&mut self, from: NodeId, mark: Point) {
+        let others = self.notes.iter().filter(|(node, _)| **node != from).map(|(_, &mark)| mark);
+        self.raise(mark.min(others.max().unwrap_or_default()));
+        self.notes.insert(from, mark);
+    }
+}
 
 impl Span {
     /// The span that ends with a new restore point.

@@ -10,6 +10,7 @@
 //!
 //! Logs that may *lapse* never hold output for bad disks. While they cannot do without those, every commit is taken for the mark. Whoever
 //! passes anything of the guest on, be it a client or a copy of the disks, first notes the mark behind it. So the older logs are refused.
+//! A command that has nowhere to note it waits until two logs have, since a recovery may lack one.
 //!
 //! | File | |
 //! |---|---|

@@ -116,6 +116,8 @@ pub enum Record {
     State(#[serde(with = "serde_bytes")] Vec<u8>),
     /// The open batch has committed.
     Commit(Commit),
+    /// The logs have lapsed, and this commit counts as the mark. It belongs to no batch.
+    Lapsed(Point),
 }
 
 /// Makes the bytes of one segment.

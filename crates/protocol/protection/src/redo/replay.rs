@@ -175,7 +175,7 @@ impl Replay {
                     self.state.push(part);
                     continue;
                 }
-                Record::Header(_) | Record::View(_) | Record::Commit(_) => {
+                Record::Header(_) | Record::View(_) | Record::Commit(_) | Record::Lapsed(_) => {
                     return Err(Violation::MisplacedPiece);
                 }
             };
@@ -220,6 +220,7 @@ impl Batch {
                     views.push(view);
                 }
                 Record::Commit(commit) => return Ok(Some(Self { views, records, point: commit.point })),
+                Record::Lapsed(_) => {}
                 record => records.push(record),
             }
         }

@@ -81,6 +81,7 @@ impl Survey {
                     self.views.insert(commit.point.view, view.clone());
                     self.commits.insert(commit.point, Entry { segment, node, commit });
                 }
+                Record::Lapsed(mark) => self.mark = self.mark.max(mark),
                 _ => {}
             }
         }

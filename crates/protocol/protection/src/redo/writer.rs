@@ -18,7 +18,7 @@ use spanvm_planted::planted;
 use spanvm_units::{Code, Epoch, NodeId, PageNumber, View, ViewId};
 
 use super::lateness::Lateness;
-use super::marks::{News, Span, Spans};
+use super::marks::{Floor, News, Span, Spans};
 use super::record::Lap;
 use super::sweep::{Request, Sweep, Swept, most_log_bytes_of};
 use super::{Commit, FORMAT, Header, Link, Origin, Point, Record, SegmentId};
@@ -102,6 +102,9 @@ pub struct Writer {
     spans: Spans,
     mark: Point,
     has_lapsed: bool,
+    /// The last mark of a lapse that this log has a note of.
+    noted: Option<Point>,
+    floor: Floor,
     news: Vec<(NodeId, News)>,
 }
 
@@ -121,6 +124,7 @@ struct Extent {
     view: ViewId,
     last_commit: Option<Link>,
     restore_points: Option<Span>,
+    noted: Option<Point>,
 }
 
 impl Default for Tuning {
@@ -174,6 +178,8 @@ impl Writer {
             spans: Spans::default(),
             mark: Point::default(),
             has_lapsed: false,
+            noted: None,
+            floor: Floor::default(),
             news: Vec::new(),
         }
     }
@@ -260,8 +266,14 @@ impl Writer {
                 if (mark, is_durable) > (self.mark, !self.has_lapsed) {
                     (self.mark, self.has_lapsed) = (mark, !is_durable);
                 }
+                if is_durable || planted("unnoted-lapse") {
+                    self.floor.raise(mark);
+                } else {
+                    self.note_lapse(mark);
+                }
                 self.free_for(self.mark);
             }
+            News::Noted(mark) => self.floor.handle_note(from, mark),
             News::Late(changes) => self.lateness.handle_changes(from, changes),
         }
     }
@@ -287,7 +299,12 @@ impl Writer {
         self.mark
     }
 
-    /// That, and who is late.
+    /// On the node with the devices: no recovery goes back behind this mark, even if nobody else has noted it.
+    pub fn floor(&self) -> Point {
+        self.floor.point()
+    }
+
+    /// The mark, and who is late.
     pub fn durability(&self) -> Durability {
         let late = self.view.as_ref().map(|view| self.lateness.members(view));
         let Self { mark, has_lapsed, most_bytes, .. } = *self;
@@ -344,7 +361,10 @@ impl Writer {
         }
         let extent = self.syncing.take().expect("a sync is under way");
         let extent = if planted("sync-covers-later-writes") { self.extent() } else { extent };
-        self.synced = Some(extent);
+        let noted_before = self.synced.replace(extent).and_then(|before| before.noted);
+        if let Some(mark) = extent.noted.filter(|&mark| Some(mark) > noted_before) {
+            self.tell(self.view().devices, News::Noted(mark));
+        }
         self.lateness.handle_step(None);
         if let Some(span) = extent.restore_points.filter(|span| span.last.view == self.view().id) {
             self.tell(self.view().devices, News::Synced(span));
@@ -367,7 +387,7 @@ impl Writer {
         }
         self.condition = Condition::Dropped;
         (self.queue, self.queued_bytes) = Default::default();
-        (self.last_commit, self.appended, self.syncing, self.synced) = Default::default();
+        (self.last_commit, self.appended, self.syncing, self.synced, self.noted) = Default::default();
         self.segment = self.segment.next();
         (self.base, self.lap_start, self.open) = (self.segment, self.segment, self.segment);
         self.lateness.handle_step(None);
@@ -471,8 +491,17 @@ impl Writer {
         (self.lateness.handle_owed(point) || is_hopeless) && !planted("never-lapses")
     }
 
+    /// The next commit's record would have it too, but may be a second away.
+    fn note_lapse(&mut self, mark: Point) {
+        if self.view.is_some() && !self.is_dropped() && Some(mark) > self.noted {
+            self.append(Record::Lapsed(mark));
+            self.noted = Some(mark);
+        }
+    }
+
     fn extent(&self) -> Extent {
-        Extent { view: self.view().id, last_commit: self.last_commit, restore_points: self.appended }
+        let Self { last_commit, appended, noted, .. } = *self;
+        Extent { view: self.view().id, last_commit, restore_points: appended, noted }
     }
 
     fn is_synced(&self) -> bool {

@@ -156,6 +156,11 @@ impl Target {
         }
     }
 
+    /// Without one, [`Target::note_spending`] notes nothing.
+    pub fn has_state_folder(&self) -> bool {
+        matches!(self.subject, Subject::State(_))
+    }
+
     /// To be called before anything of the guest's that follows this status is passed on.
     pub fn note_spending(&mut self, status: &GuestStatus) -> Result<(), Error> {
         match &self.subject {

@@ -36,7 +36,8 @@ impl Link {
         while !self.is_closed.load(Ordering::Relaxed) {
             let status = target.status()?;
             let roster = &status.roster;
-            let request = Request::Visit { run: target.run, view: roster.view, mac: self.station.mac() };
+            let (mac, notes_marks) = (self.station.mac(), target.has_state_folder());
+            let request = Request::Visit { run: target.run, view: roster.view, mac, notes_marks };
             let open = |address| -> Result<_, CallError> {
                 let mut connection = route::open(address, &target.keys, SILENCE)?;
                 connection.order(&request).map(|()| connection.split())
