@@ -168,6 +168,8 @@ pub struct Coverage {
     pub refused_recoveries: u64,
     /// Durable marks that did without a late log.
     pub spared_marks: u64,
+    /// Members that let a suspension do without their logs.
+    pub spared_shares: u64,
     /// How often the logs have lapsed.
     pub lapses: u64,
     /// How many of those two logs have noted.
@@ -286,6 +288,7 @@ impl std::ops::AddAssign for Coverage {
         self.replays += other.replays;
         self.refused_recoveries += other.refused_recoveries;
         self.spared_marks += other.spared_marks;
+        self.spared_shares += other.spared_shares;
         self.lapses += other.lapses;
         self.noted_lapses += other.noted_lapses;
         self.mended_logs += other.mended_logs;

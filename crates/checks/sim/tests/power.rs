@@ -46,6 +46,7 @@ fn logs_hold_through_failovers_joins_and_drains() {
 fn output_goes_on_without_one_bad_log_and_never_without_two() {
     let coverage = exchange(0..48, Faults::PowerAndBadLogs, Frames::Plenty);
     assert!(coverage.spared_marks > 50 && coverage.mended_logs > 5 && coverage.resumes_without_own_copy > 0);
+    assert!(coverage.spared_shares > 0);
 }
 
 #[test]
@@ -91,6 +92,7 @@ fn planted_bugs_beside_bad_logs_are_caught() {
     assert_caught("hasty-lateness", "power-and-all", &["calls its log late"]);
     assert_caught("never-lapses", "power-and-lapses", &["hold the output"]);
     assert_caught("unnoted-lapse", "power-and-lapses", &["behind their notes"]);
+    assert_caught("spared-on-its-own-word", "power-and-bad-logs", &["has lost work"]);
     assert_caught("unconfirmed-input", "power-and-all", &["asked for again"]);
     for bug in
         ["spared-in-repair", "spared-log-decides", "dropped-log-freed", "restore-point-beside-late-log"]

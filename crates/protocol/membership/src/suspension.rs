@@ -2,7 +2,8 @@
 //!
 //! A suspension is a planned view in which the guest is *held* at its commit. Each member saves its share of that view,
 //! and says so in the log. The last to do so ends the log: no view follows, so the shares stay current. If a member is
-//! lost first, the guest fails over and is held again once it is whole. If one cannot save its share, the guest runs on.
+//! lost first, the guest fails over and is held again once it is whole. So it is if a member asks for time, a few times over. If one cannot
+//! save its share, the guest runs on.
 //!
 //! To resume is to found a new log on the view that follows the held one. A member whose share is gone is evicted from it.
 //!
@@ -54,6 +55,8 @@ pub enum SuspensionStep {
         /// Whether its folder has one that is marked as spent.
         had_share: bool,
     },
+    /// A member could not save its share now, but may once the guest has run on.
+    Postponed(NodeId),
 }
 
 /// The snapshot of the last held view, whether or not it was finished.

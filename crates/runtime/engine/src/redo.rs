@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use spanvm_protection::redo::{Durability, Io, Point, SegmentId, Writer};
+use spanvm_protection::redo::{Durability, Io, Point, SegmentId, Standing, Writer};
 use spanvm_sync::Mutex;
 use spanvm_units::Lane;
 
@@ -62,9 +62,9 @@ impl RedoLog {
         self.writer.lock().durability()
     }
 
-    /// Whether it could stand for this node's share of a held view, unless a sync has yet to decide that.
-    pub fn has_saved_share(&self) -> Option<bool> {
-        self.writer.lock().has_saved_share()
+    /// Whether it can stand for this node's share of a held view.
+    pub fn standing(&self) -> Standing {
+        self.writer.lock().standing()
     }
 
     pub(crate) fn with<R>(&self, act: impl FnOnce(&mut Writer) -> R) -> R {

@@ -13,6 +13,7 @@ use spanvm_capacity::{free_disk_bytes, log_backlog_bytes};
 use spanvm_disk::redo::{Durable, Io, LOG_BYTES_PER_BYTE, Origin, SegmentId, Tuning, Writer};
 use spanvm_disk::{RedoAppender, RedoFiles, RunId, Whereabouts};
 use spanvm_engine::{Engine, RedoLog};
+use spanvm_membership::Suspension;
 use spanvm_units::{Member, PAGE_BYTES};
 
 use crate::disk_watch::{next_rest, probe};
@@ -65,7 +66,7 @@ impl Keeper {
             tracing::error!("this node's redo log is dropped: {why}");
             engine.handle_log_failure();
             rest = next_rest(rest, began.elapsed());
-            sleep(rest);
+            rest_disk(engine, rest);
             while !is_fit(self.place.path(), engine) {
                 sleep(5 * INTERVAL);
             }
@@ -91,6 +92,15 @@ impl Keeper {
             }
         }
         "its disk does not answer".into()
+    }
+}
+
+/// A suspension ends the rest, unless this very log has failed it.
+fn rest_disk(engine: &Engine, rest: Duration) {
+    let is_asked = || matches!(engine.membership().suspension, Suspension::Asked | Suspension::Saving(_));
+    let (began, was_asked) = (Instant::now(), is_asked());
+    while began.elapsed() < rest && (was_asked || !is_asked()) {
+        sleep(INTERVAL);
     }
 }
 

@@ -1,6 +1,6 @@
 //! A node's part in a suspension: it saves its share of every held view, and tells the log how that went.
 //!
-//! A redo log is such a share already, once it is synced.
+//! A redo log is such a share already, once it is synced. The other logs stand for one whose disk is bad.
 //!
 //! Nobody outside has to stay for this. The guest ends up in a whole snapshot, or runs on.
 
@@ -9,11 +9,12 @@ use std::sync::mpsc::{self, RecvTimeoutError, SyncSender};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use spanvm_disk::redo::Standing;
 use spanvm_disk::{Holdings, Manifest, RunId, SealedCopy, ShareWriter};
 use spanvm_engine::{RedoLog, ViewEnded};
 use spanvm_membership::{Suspension, SuspensionStep, View};
 use spanvm_transport::VERSION;
-use spanvm_units::ViewId;
+use spanvm_units::{NodeId, ViewId};
 
 use crate::guest::Guest;
 use crate::node::{Node, Parting};
@@ -21,6 +22,8 @@ use crate::node::{Node, Parting};
 const INTERVAL: Duration = Duration::from_millis(50);
 /// A disk that finishes nothing for so long must not hold the guest any longer.
 const TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a bad disk has to show that it works again, before the suspension is put off or does without its redo log.
+const MENDING_TIME: Duration = Duration::from_millis(500);
 /// How long a node stays once all is saved, so that its peers and its clients hear of that.
 const LINGERING: Duration = Duration::from_secs(2);
 
@@ -32,8 +35,6 @@ enum SaveError {
     ViewEnded(#[from] ViewEnded),
     #[error("its disk does not answer")]
     Stalled,
-    #[error("its redo log, or another member's, has been dropped")]
-    NoLog,
 }
 
 /// Runs for as long as the node has its guest.
@@ -59,8 +60,12 @@ pub(crate) fn watch(node: &Arc<Node>) {
 }
 
 fn attempt(node: &Arc<Node>, run: RunId, guest: &Arc<Guest>, view: &Arc<View>) -> SuspensionStep {
-    match guest.redo_log().map_or_else(|| await_share(node, run, guest, view), await_sync) {
-        Ok(()) => SuspensionStep::Saved(node.me.id),
+    let outcome = match guest.redo_log() {
+        Some(log) => await_log(node.me.id, guest, log, view.id),
+        None => await_share(node, run, guest, view).map(|()| SuspensionStep::Saved(node.me.id)),
+    };
+    match outcome {
+        Ok(step) => step,
         Err(error) => {
             tracing::error!("cannot save this node's share of view {}: {error}", view.id);
             SuspensionStep::Failed(node.me.id)
@@ -68,14 +73,27 @@ fn attempt(node: &Arc<Node>, run: RunId, guest: &Arc<Guest>, view: &Arc<View>) -
     }
 }
 
-fn await_sync(log: &RedoLog) -> Result<(), SaveError> {
+/// A member whose own log is late speaks first, so that a suspension which fails names that one.
+fn await_log(me: NodeId, guest: &Guest, log: &RedoLog, view: ViewId) -> Result<SuspensionStep, SaveError> {
     let began = Instant::now();
     loop {
-        match log.has_saved_share() {
-            Some(true) => return Ok(()),
-            Some(false) => return Err(SaveError::NoLog),
-            None if began.elapsed() > TIMEOUT => return Err(SaveError::Stalled),
-            None => thread::sleep(INTERVAL),
+        let patience = if log.durability().late.contains(&me) { MENDING_TIME } else { 2 * MENDING_TIME };
+        match log.standing() {
+            // The step is void.
+            _ if guest.view().is_none_or(|now| now.id != view) => return Ok(SuspensionStep::Postponed(me)),
+            Standing::Saved => return Ok(SuspensionStep::Saved(me)),
+            Standing::Spared if began.elapsed() > patience => {
+                tracing::warn!("the guest is suspended without this node's redo log");
+                return Ok(SuspensionStep::Saved(me));
+            }
+            Standing::Lacking if began.elapsed() > patience => {
+                tracing::warn!(
+                    "cannot save view {view}, since this node's redo log or two others are behind"
+                );
+                return Ok(SuspensionStep::Postponed(me));
+            }
+            _ if began.elapsed() > TIMEOUT => return Err(SaveError::Stalled),
+            _ => thread::sleep(INTERVAL),
         }
     }
 }

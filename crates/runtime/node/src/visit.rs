@@ -88,7 +88,11 @@ impl Visit<'_> {
     }
 
     /// Waits until no recovery could take back what has been released, unless the view ends first. Only lapsed logs have to catch up.
-    fn await_notes(&self, writer: &mut ClientWriter, next_heartbeat: &mut Instant) -> Result<bool, WireError> {
+    fn await_notes(
+        &self,
+        writer: &mut ClientWriter,
+        next_heartbeat: &mut Instant,
+    ) -> Result<bool, WireError> {
         let Some(log) = self.guest.redo_log().filter(|_| !self.notes_marks) else { return Ok(true) };
         let mark = log.mark();
         while log.floor() < mark {

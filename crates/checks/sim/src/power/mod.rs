@@ -18,7 +18,7 @@ use spanvm_board::DiskRequest;
 use spanvm_engine::{Engine, Host, RedoLog};
 use spanvm_membership::{MIN_PROTECTED_MEMBERS, Member, Suspension, SuspensionStep, View};
 use spanvm_memory::Pool;
-use spanvm_protection::redo::{Durability, Origin, Point, Tuning, Writer};
+use spanvm_protection::redo::{Durability, Origin, Point, Standing, Tuning, Writer};
 use spanvm_units::{Code, NodeId, ViewId};
 
 use self::folder::{Drive, Folder};
@@ -46,6 +46,7 @@ pub(crate) enum Step {
     Cut,
     /// The disks under some logs hang or fail for a while.
     Trouble,
+    Suspend,
     Off(NodeId),
     Resume,
     DiskDone(NodeId, ViewId, u64, Vec<u8>),
@@ -165,6 +166,7 @@ impl World {
                 self.cut_power(spread);
             }
             Step::Trouble => self.trouble_disks(),
+            Step::Suspend => self.power.is_suspending |= !self.power.is_cut,
             Step::Off(id) => self.switch_off(id),
             Step::Resume => {
                 self.nemesis.last_fault_at = self.now;
@@ -333,7 +335,7 @@ impl World {
         self.plan_power_step(spread, Step::Resume);
     }
 
-    /// Mostly one disk, and else two or all. A loss or a cut often follows.
+    /// Mostly one disk, and else two or all. A loss, a cut or a suspension often follows.
     fn trouble_disks(&mut self) {
         let count = *[1, 1, 1, 2, usize::MAX].choose(&mut self.rng).expect("there are choices");
         let nodes = Vec::from_iter(self.nodes.keys().copied());
@@ -358,6 +360,10 @@ impl World {
                 self.plan(self.now + delay, Event::Fault(Fault::SurvivableCrash))
             }
             1 if self.nemesis.take_fault() => self.plan_power_step(delay, Step::Cut),
+            // Often so soon that only the held view finds the trouble.
+            2 if self.seed % 2 == 1 && self.nemesis.take_fault() => {
+                self.plan_power_step(if self.seed % 4 == 1 { Duration::ZERO } else { delay }, Step::Suspend)
+            }
             _ => {}
         }
     }
@@ -402,14 +408,16 @@ impl World {
                 engine.request_suspension(view.id, SuspensionStep::Ask)
             }
             Suspension::Saving(unsaved) if unsaved.contains(&id) && view.is_held() => {
-                let is_saved = match node.host.redo_log() {
-                    Some(log) => log.has_saved_share(),
+                let standing = node.host.redo_log().map(|log| log.standing());
+                self.coverage.spared_shares += u64::from(standing == Some(Standing::Spared));
+                let step = match standing {
+                    Some(Standing::Saved | Standing::Spared) => Some(SuspensionStep::Saved(id)),
+                    Some(Standing::Lacking) => Some(SuspensionStep::Postponed(id)),
+                    Some(Standing::Undecided) => None,
                     None => share_of(engine, view.id)
                         .map(|it| self.power.shares.insert((view.id, id), it))
-                        .map(|_| true),
+                        .map(|_| SuspensionStep::Saved(id)),
                 };
-                let step = is_saved
-                    .map(|it| if it { SuspensionStep::Saved(id) } else { SuspensionStep::Failed(id) });
                 step.into_iter().for_each(|step| engine.request_suspension(view.id, step));
             }
             Suspension::Done if !self.power.is_cut => {

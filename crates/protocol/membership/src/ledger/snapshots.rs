@@ -6,10 +6,14 @@ use super::{Change, Ledger};
 use crate::assign::ids;
 use crate::suspension::{LastSnapshot, Suspension, SuspensionStep};
 
+/// Enough for dropped redo logs to begin anew, catch up, and be heard of.
+const MOST_POSTPONEMENTS: u8 = 5;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Snapshots {
     pub suspension: Suspension,
     pub last: Option<LastSnapshot>,
+    postponements: u8,
 }
 
 impl Snapshots {
@@ -32,7 +36,7 @@ impl Ledger {
         changes.push(Change::SuspensionAdvanced);
         match (step, &mut self.snapshots.suspension) {
             (SuspensionStep::Ask, Suspension::Unasked | Suspension::Failed(..)) => {
-                self.snapshots.suspension = Suspension::Asked;
+                (self.snapshots.suspension, self.snapshots.postponements) = (Suspension::Asked, 0);
                 self.review();
             }
             (SuspensionStep::Saved(node), Suspension::Saving(unsaved)) => {
@@ -41,7 +45,14 @@ impl Ledger {
                     self.snapshots.suspension = Suspension::Done;
                 }
             }
-            (SuspensionStep::Failed(node), Suspension::Saving(_)) => {
+            (SuspensionStep::Postponed(_), Suspension::Saving(_))
+                if self.snapshots.postponements < MOST_POSTPONEMENTS =>
+            {
+                self.snapshots.postponements += 1;
+                self.snapshots.save_later();
+                self.enter(self.successor(), changes);
+            }
+            (SuspensionStep::Failed(node) | SuspensionStep::Postponed(node), Suspension::Saving(_)) => {
                 self.snapshots.suspension = Suspension::Failed(self.view.id, node);
                 self.enter(self.successor(), changes);
                 self.record(format!("node {node} could not save its share, so the guest is not suspended"));

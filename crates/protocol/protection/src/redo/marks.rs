@@ -34,7 +34,7 @@ impl Durable {
 pub enum News {
     /// From the node with the devices: output waits for this commit.
     Awaited(Point),
-    /// To that node.
+    /// To that node, and to all in a held view.
     Synced(Span),
     /// From that node: the durable mark.
     Durable(Point),
@@ -95,8 +95,19 @@ impl Spans {
         self.0.insert(node, span);
     }
 
+    /// A held view has no commits, and relies on the last one before it.
     pub fn forget_before(&mut self, view: &View) {
-        self.0.retain(|_, span| span.last.view >= view.id);
+        self.0.retain(|_, span| span.last.view >= view.id || view.is_held());
+    }
+
+    /// Whether every other member has synced an epoch that spares `node`, unless some have yet to say.
+    pub fn spare(&self, node: NodeId, epoch: Epoch, view: &View) -> Option<bool> {
+        let others = view.members.iter().filter(|member| member.id != node);
+        let spans = others.map(|member| self.0.get(&member.id).filter(|span| span.last.epoch == epoch));
+        spans
+            .map(|span| span.map(|it| it.spared == Some(node)))
+            .find(|it| *it != Some(true))
+            .unwrap_or(Some(true))
     }
 
     /// The last commit of a view that is durable.

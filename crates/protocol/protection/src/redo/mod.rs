@@ -38,4 +38,4 @@ pub use recovery::{Recovery, Unrecoverable};
 pub use replay::{Replay, ReplayError, Replayed};
 pub use survey::{Origin, Survey};
 pub use sweep::{LOG_BYTES_PER_BYTE, Request, Swept, most_log_bytes, most_log_bytes_in, most_log_bytes_of};
-pub use writer::{Durability, Io, Tuning, Writer};
+pub use writer::{Durability, Io, Standing, Tuning, Writer};

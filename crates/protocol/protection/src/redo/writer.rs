@@ -50,6 +50,19 @@ pub enum Io {
     Sync,
 }
 
+/// Whether a log can stand for its node's share of a held view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// It has synced the commit.
+    Saved,
+    /// Its disk is bad, and all other members have synced the commit on the terms that this folder may be missing.
+    Spared,
+    /// A sync has yet to decide that.
+    Undecided,
+    /// It cannot. That may be different after more commits.
+    Lacking,
+}
+
 /// How the members' logs are, as far as one of them knows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Durability {
@@ -325,10 +338,23 @@ impl Writer {
             && (self.queued_bytes > self.tuning.backlog_bytes || owes_view && !planted("unnamed-folder"))
     }
 
-    /// Whether the log could stand for this node's share of a held view, unless a sync has yet to decide that.
-    pub fn has_saved_share(&self) -> Option<bool> {
+    /// How the log stands in a held view. A new one that is on its way is waited for, so that the snapshot can do without any folder.
+    pub fn standing(&self) -> Standing {
         let is_restore_point = self.appended.is_some_and(|span| span.last.epoch == self.committed);
-        if is_restore_point && self.sweep.is_whole() { self.is_synced().then_some(true) } else { Some(false) }
+        let is_whole = is_restore_point && self.sweep.is_whole();
+        let may_be_spared = matches!(self.condition, Condition::Kept | Condition::Dropped)
+            && self.lateness.is_alone(self.me, self.view());
+        let is_spared = match may_be_spared {
+            true if planted("spared-on-its-own-word") => Some(true),
+            true => self.spans.spare(self.me, self.committed, self.view()),
+            false => Some(false),
+        };
+        match is_spared {
+            _ if is_whole && self.is_synced() => Standing::Saved,
+            Some(true) => Standing::Spared,
+            Some(false) if !is_whole => Standing::Lacking,
+            _ => Standing::Undecided,
+        }
     }
 }
 
@@ -366,8 +392,12 @@ impl Writer {
             self.tell(self.view().devices, News::Noted(mark));
         }
         self.lateness.handle_step(None);
-        if let Some(span) = extent.restore_points.filter(|span| span.last.view == self.view().id) {
-            self.tell(self.view().devices, News::Synced(span));
+        match extent.restore_points {
+            Some(span) if self.view().is_held() => self.tell_all(News::Synced(span)),
+            Some(span) if span.last.view == self.view().id => {
+                self.tell(self.view().devices, News::Synced(span))
+            }
+            _ => {}
         }
         if self.condition == Condition::CatchingUp && self.sweep.is_whole() {
             self.condition = Condition::Kept;

@@ -19,7 +19,7 @@ use crate::host::waiting::Wait;
 use crate::lifecycle::Command;
 use crate::record::run::Stage;
 use crate::streams::stdin::OtherStdin;
-use crate::{Error, StateFolder, Subject};
+use crate::{Error, StateFolder, Subject, say};
 
 const INTERVAL: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -64,7 +64,14 @@ fn have_saved(target: &mut Target) -> Result<(), Error> {
         wait.explain("for the nodes to save the guest, which they do once it is protected: see `spanvm status`; they go on after a Ctrl-C");
         let status = target.status()?;
         match status.suspension {
-            Suspension::Done => return Ok(()),
+            Suspension::Done => {
+                for node in status.durability.iter().flat_map(|logs| &logs.late) {
+                    say(format_args!(
+                        "the redo log of node {node} is behind, so `resume` needs every other node's folder"
+                    ));
+                }
+                return Ok(());
+            }
             Suspension::Failed(view, node) if view >= first => return Err(Error::NotSuspended(node)),
             Suspension::Unasked | Suspension::Failed(..) => ask(target, &status),
             Suspension::Asked | Suspension::Saving(_) => {}
