@@ -29,6 +29,9 @@ enum Durable {
     /// Refuse to run without it, and hold output while two disks are bad
     Always,
     /// Keep none
+    // A log gains a guest that outlives a power cut of the rack, or more losses than its parities cover, with nothing taken back. It is
+    // off because a fill is then bound by the disk, and its cost to the main job has been timed too seldom. Turn it on for a job whose
+    // lost hours would cost more than a tenth of its time, on servers with fast disks: see journal/lapsing-logs.md.
     #[default]
     Never,
 }
