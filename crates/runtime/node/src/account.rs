@@ -45,6 +45,7 @@ pub(crate) fn status(run: RunId, guest: &Guest) -> Option<GuestStatus> {
         membership.history.push(format!("disk trouble: {why}"));
     }
     let durability = guest.durability();
+    let advice = [membership.advice, durability.as_ref().and_then(advice_on_logs)];
     let mut roster = Roster::from(&*view);
     if membership.view == view.id {
         roster.replicas = membership.replicas;
@@ -68,7 +69,7 @@ pub(crate) fn status(run: RunId, guest: &Guest) -> Option<GuestStatus> {
             epoch: last.epoch,
             work_lost: last.work_lost,
         }),
-        detail: membership.advice.or_else(|| advice_on_logs(durability.as_ref()?)),
+        detail: advice.into_iter().flatten().reduce(|first, second| format!("{first} {second}")),
         disks,
         confirmed: guest.disks().confirmed(),
         suspension: membership.suspension,
@@ -82,7 +83,9 @@ pub(crate) fn status(run: RunId, guest: &Guest) -> Option<GuestStatus> {
 fn advice_on_logs(Durability { late, has_lapsed, .. }: &Durability) -> Option<String> {
     let nodes = Vec::from_iter(late.iter().map(NodeId::to_string)).join(" and node ");
     match late[..] {
-        [] => None,
+        [] => {
+            has_lapsed.then(|| "A power cut would lose the guest, until its redo logs have caught up.".into())
+        }
         _ if *has_lapsed => Some(format!(
             "A power cut would lose the guest, until the redo log of node {nodes} has caught up. Its disk is full, failing or hung."
         )),

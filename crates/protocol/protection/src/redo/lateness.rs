@@ -59,7 +59,13 @@ impl Lateness {
 
     /// There is a commit beside a late member. Says whether the logs have long failed to make such a one durable.
     pub fn handle_owed(&mut self, point: Point) -> bool {
-        self.now >= self.owed.get_or_insert((point, self.now)).1 + SPARING
+        self.owed.get_or_insert((point, self.now));
+        self.long_owed().is_some()
+    }
+
+    /// The first such commit, if they have.
+    pub fn long_owed(&self) -> Option<Point> {
+        self.owed.filter(|&(_, since)| self.now >= since + SPARING).map(|(point, _)| point)
     }
 
     /// They owe nothing up to this commit.

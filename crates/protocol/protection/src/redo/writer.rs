@@ -300,6 +300,14 @@ impl Writer {
                 self.handle_failure();
             }
         }
+        // No commit may come to find this, since a second bad disk holds commits until it is dropped in its turn.
+        if let Some(owed) = self.lateness.long_owed()
+            && owed.view == self.view().id
+            && owed > self.mark
+            && !planted("never-lapses")
+        {
+            self.tell_all(News::Lapsed(Point { epoch: self.committed, ..owed }));
+        }
     }
 
     /// What there is to tell other members.
