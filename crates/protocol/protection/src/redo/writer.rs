@@ -118,6 +118,9 @@ pub struct Writer {
     /// The last mark of a lapse that this log has a note of.
     noted: Option<Point>,
     floor: Floor,
+    /// The segment with the newest record of a mark, and with the newest that has been synced.
+    marked_in: SegmentId,
+    witness: SegmentId,
     news: Vec<(NodeId, News)>,
 }
 
@@ -138,6 +141,7 @@ struct Extent {
     last_commit: Option<Link>,
     restore_points: Option<Span>,
     noted: Option<Point>,
+    marked_in: SegmentId,
 }
 
 impl Default for Tuning {
@@ -193,6 +197,8 @@ impl Writer {
             has_lapsed: false,
             noted: None,
             floor: Floor::default(),
+            marked_in: SegmentId::default(),
+            witness: SegmentId::default(),
             news: Vec::new(),
         }
     }
@@ -395,6 +401,7 @@ impl Writer {
         }
         let extent = self.syncing.take().expect("a sync is under way");
         let extent = if planted("sync-covers-later-writes") { self.extent() } else { extent };
+        self.witness = extent.marked_in;
         let noted_before = self.synced.replace(extent).and_then(|before| before.noted);
         if let Some(mark) = extent.noted.filter(|&mark| Some(mark) > noted_before) {
             self.tell(self.view().devices, News::Noted(mark));
@@ -426,7 +433,7 @@ impl Writer {
         self.condition = Condition::Dropped;
         (self.queue, self.queued_bytes) = Default::default();
         (self.last_commit, self.appended, self.syncing, self.synced, self.noted) = Default::default();
-        self.segment = self.segment.next();
+        (self.segment, self.marked_in) = (self.segment.next(), self.witness);
         (self.base, self.lap_start, self.open) = (self.segment, self.segment, self.segment);
         self.lateness.handle_step(None);
         self.free_after_next_commit();
@@ -453,8 +460,11 @@ impl Writer {
     }
 
     /// The folder's segments before this one may be removed, at any time and in any order.
+    ///
+    /// In a lapse even a dropped log keeps its newest mark, which may be all that shows another folder to be stale.
     pub fn first_needed(&self) -> SegmentId {
-        self.first_needed.min(self.open)
+        let first = self.first_needed.min(self.open);
+        if self.has_lapsed { first.min(self.witness) } else { first }
     }
 }
 
@@ -538,8 +548,8 @@ impl Writer {
     }
 
     fn extent(&self) -> Extent {
-        let Self { last_commit, appended, noted, .. } = *self;
-        Extent { view: self.view().id, last_commit, restore_points: appended, noted }
+        let Self { last_commit, appended, noted, marked_in, .. } = *self;
+        Extent { view: self.view().id, last_commit, restore_points: appended, noted, marked_in }
     }
 
     fn is_synced(&self) -> bool {
@@ -570,6 +580,9 @@ impl Writer {
     fn append(&mut self, record: Record) -> usize {
         if self.is_dropped() {
             return 0;
+        }
+        if matches!(record, Record::Commit(_) | Record::Lapsed(_)) {
+            self.marked_in = self.segment;
         }
         let bytes = record.bytes();
         self.segment_bytes += bytes;
