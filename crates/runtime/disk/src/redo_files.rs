@@ -120,18 +120,29 @@ impl RedoFiles {
         self.segments.last().map_or(SegmentId(0), |last| last.next())
     }
 
-    /// Removes the segments before one. A segment that a power cut brings back does no harm.
+    /// Removes the segments before one, so that a power cut brings back at most the last. Else, in a lapse, an old commit could be whole
+    /// again while a later one is not.
     pub fn remove_before(&self, first: SegmentId) -> Result<(), Error> {
-        self.segments.range(..first).map(|&segment| segment_path(&self.directory, segment)).try_for_each(
-            |path| if_present(fs::remove_file(&path)).map(drop).map_err(Error::on("remove", &path)),
-        )
+        self.remove_each_before(first, layout::sync_parent)
+    }
+
+    fn remove_each_before(
+        &self,
+        first: SegmentId,
+        prepare: fn(&Path) -> io::Result<()>,
+    ) -> Result<(), Error> {
+        self.segments.range(..first).try_for_each(|&segment| {
+            let path = segment_path(&self.directory, segment);
+            let removed = prepare(&path).and_then(|()| fs::remove_file(&path));
+            if_present(removed).map(drop).map_err(Error::on("remove", &path))
+        })
     }
 }
 
 /// Removes a run's log from a folder.
 pub fn remove_redo_log(folder: &Path, run: RunId) -> Result<(), Error> {
     let files = RedoFiles::of(folder, run)?;
-    files.remove_before(files.unused_segment())
+    files.remove_each_before(files.unused_segment(), |_| Ok(()))
 }
 
 impl RedoAppender {

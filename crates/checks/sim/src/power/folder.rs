@@ -70,8 +70,12 @@ impl Drive {
 }
 
 impl Folder {
-    pub fn remove_before(&mut self, first: SegmentId) {
+    /// A node syncs the folder before each removal. Only logs that lapse may rely on that.
+    pub fn remove_before(&mut self, first: SegmentId, is_in_order: bool) {
         self.removed.extend(self.segments.extract_if(..first, |_, _| true));
+        while is_in_order && self.removed.len() > 1 {
+            self.removed.pop_first();
+        }
     }
 
     pub fn sync(&mut self) {

@@ -230,7 +230,7 @@ impl World {
             self.coverage.mended_logs += 1;
             log.handle_mended();
         }
-        folder.remove_before(log.first_needed());
+        folder.remove_before(log.first_needed(), self.scenario.setup.faults == Faults::PowerAndLapses);
         while drive.sync_ends_at.is_none()
             && let Some(io) = log.poll_io(node.host.now())
         {
@@ -299,9 +299,10 @@ impl World {
         *excuse = Some(until).max(*excuse);
     }
 
-    /// The guest prints all the time, so its output stands still for as long as the mark does.
+    /// The guest prints all the time, so its output stands still for as long as the mark does. A held guest prints nothing.
     fn judge_hold(&mut self) -> Result<(), Violation> {
-        if self.view.members.iter().any(|member| !self.nodes.contains_key(&member.id)) {
+        if self.view.is_held() || self.view.members.iter().any(|member| !self.nodes.contains_key(&member.id))
+        {
             self.power.moved_at = self.now;
         }
         let is_held = self.now > self.power.moved_at + LONGEST_HOLD;

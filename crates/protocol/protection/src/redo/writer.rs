@@ -459,7 +459,7 @@ impl Writer {
         self.condition = Condition::Mended;
     }
 
-    /// The folder's segments before this one may be removed, at any time and in any order.
+    /// The folder's segments before this one may be removed, at any time. If the logs may lapse, that must be durable oldest first.
     ///
     /// In a lapse even a dropped log keeps its newest mark, which may be all that shows another folder to be stale.
     pub fn first_needed(&self) -> SegmentId {
