@@ -79,8 +79,9 @@ impl World {
             Err(why) => {
                 let is_promised =
                     !lacks_folder || self.power.redundant_from.is_some_and(|first| first <= mark);
+                let is_spent = self.power.has_lapsed && (lacks_folder || self.power.suspended_in.is_none());
                 ensure!(
-                    mark == Point::default() || self.power.has_lapsed || !is_promised,
+                    mark == Point::default() || is_spent || !is_promised,
                     "there is no recovery for {mark:?}: {why}"
                 );
                 self.coverage.refused_recoveries += 1;

@@ -49,6 +49,8 @@ impl World {
         self.ledger.go_back(held.id, point);
         (self.power.is_cut, self.power.is_suspending, self.power.redundant_from) = (false, false, None);
 
+        self.power.has_lapsed = false;
+
         let mut recruits = Vec::new();
         for (writer, source) in sources {
             let old = *held.member(writer).expect("a member wrote it");

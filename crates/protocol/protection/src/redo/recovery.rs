@@ -70,7 +70,9 @@ impl Recovery {
             let lacking = Vec::from_iter(view.members.iter().map(|it| it.id).filter(|it| !has_origin(it)));
             let is_here = |node: &NodeId| sound.iter().any(|(_, survey)| survey.lives.contains_key(node));
             let spared = if planted("spared-log-decides") { BTreeSet::new() } else { spared_at(point) };
-            if point > floor && lacking.iter().any(|node| is_here(node) && !spared.contains(node)) {
+            // A sound log that lacks even the floor may have freed it in a lapse, which no folder has on record.
+            let may_be_passed_over = point > floor || surveys.iter().any(|survey| survey.may_lapse);
+            if may_be_passed_over && lacking.iter().any(|node| is_here(node) && !spared.contains(node)) {
                 continue;
             }
 

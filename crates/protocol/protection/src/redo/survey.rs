@@ -32,7 +32,7 @@ pub struct Survey {
     pub(super) last_view: ViewId,
     /// The newest view that a suspension has held.
     pub(super) last_held_view: ViewId,
-    may_lapse: bool,
+    pub(super) may_lapse: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
