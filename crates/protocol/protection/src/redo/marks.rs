@@ -74,11 +74,13 @@ impl Floor {
         self.point = self.point.max(point);
     }
 
-    /// It takes two notes, since one folder may be missing.
-    pub fn handle_note(&mut self, from: NodeId, mark: Point) {
-        let others = self.notes.iter().filter(|(node, _)| **node != from).map(|(_, &mark)| mark);
-        self.raise(mark.min(others.max().unwrap_or_default()));
+    /// It takes two notes, since one folder may be missing. Both must be members', since a joiner may have a lost node's folder.
+    pub fn handle_note(&mut self, from: NodeId, mark: Point, view: &View) {
         self.notes.insert(from, mark);
+        self.notes.retain(|&node, _| view.member(node).is_some());
+        let mut marks = Vec::from_iter(self.notes.values().copied());
+        marks.sort();
+        self.raise(marks.into_iter().nth_back(1).unwrap_or_default());
     }
 }
 

@@ -292,7 +292,7 @@ impl Writer {
                 }
                 self.free_for(self.mark);
             }
-            News::Noted(mark) => self.floor.handle_note(from, mark),
+            News::Noted(mark) => self.view.iter().for_each(|view| self.floor.handle_note(from, mark, view)),
             News::Late(changes) => self.lateness.handle_changes(from, changes),
         }
     }
