@@ -8,7 +8,7 @@ use rand::seq::IteratorRandom;
 use spanvm_engine::{Engine, Replaying, Share};
 use spanvm_membership::{Member, View, view_after_suspension};
 use spanvm_memory::Pool;
-use spanvm_protection::redo::{Origin, Point, Survey};
+use spanvm_protection::redo::{Origin, Point, Recovery};
 use spanvm_units::NodeId;
 
 use super::Step;
@@ -95,11 +95,13 @@ impl World {
         let at = self.rng.random_range(0..2 * surveys.len());
         let hidden = surveys.get_mut(at).map(std::mem::take);
         let mut recovery = self.choose(&surveys, hidden.is_some())?;
-        if recovery.is_none() {
-            surveys[at] = hidden.unwrap_or_else(Survey::default);
+        if let Some(hidden) = hidden.filter(|_| recovery.is_none()) {
+            surveys[at] = hidden;
             recovery = self.choose(&surveys, false)?;
         }
-        let recovery = recovery.expect("the power is cut only once there is a mark");
+        let refusal = || Recovery::choose(&surveys, self.power.mark).map(|it| it.point);
+        let recovery =
+            recovery.ok_or_else(|| Violation(format!("the guest cannot resume: {:?}", refusal())))?;
         if let Some(held) = self.power.suspended_in.take() {
             let epoch = held.resume.as_ref().expect("a held view starts from a commit").epoch;
             ensure!(recovery.point.epoch == epoch, "a suspension at epoch {epoch} has lost work");
