@@ -10,8 +10,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use spanvm_memory::{Frame, PageBytes, Pool};
 use spanvm_protection::redo::{
-    Encoder, FORMAT, Header, Io, Point, Record, Recovery, Replay, ReplayError, SegmentId, Survey, Tuning,
-    Unrecoverable, Writer,
+    Encoder, FORMAT, Header, Io, News, Point, Record, Recovery, Replay, ReplayError, SegmentId, Survey,
+    Tuning, Unrecoverable, Writer,
 };
 use spanvm_protection::{Action, HomeStore, Shard};
 use spanvm_units::{
@@ -320,6 +320,39 @@ fn mark_does_without_a_log_only_once_every_other_has_spared_it() {
     (0..5).for_each(|_| cluster.run_epoch());
     assert!(cluster.nodes.iter().all(|node| node.writer.durability().late.is_empty()));
     cluster.check_replays();
+}
+
+/// The log of the node with the devices, at its first commit, beside a late one.
+fn log_that_may_lapse() -> (Writer, Point, Vec<NodeId>) {
+    let view = Cluster::new(0).view;
+    let others = Vec::from_iter((0..=HOLDER).map(id).filter(|&node| node != view.devices));
+    let tuning = Tuning { may_lapse: true, ..Tuning::default() };
+    let mut writer = Writer::new(view.devices, tuning, SegmentId(0), None);
+    writer.enter_view(&view, SHARDS as usize);
+    writer.handle_news(others[0], News::Late(1));
+    writer.handle_commit(Epoch(1), []);
+    (writer, Point { view: view.id, epoch: Epoch(1) }, others)
+}
+
+#[test]
+fn logs_lapse_on_time_although_no_further_commit_comes() {
+    let (mut writer, commit, _) = log_that_may_lapse();
+    writer.handle_time(Duration::from_millis(900));
+    assert_eq!(writer.mark(), Point::default());
+    writer.handle_time(Duration::from_millis(1000));
+    assert_eq!((writer.mark(), writer.durability().has_lapsed), (commit, true));
+}
+
+#[test]
+fn lapse_is_on_record_only_once_two_members_have_noted_it() {
+    let (mut writer, commit, others) = log_that_may_lapse();
+    writer.handle_time(Duration::from_secs(1));
+    for node in [others[1], others[1], NodeId(99)] {
+        writer.handle_news(node, News::Noted(commit));
+        assert_eq!(writer.floor(), Point::default());
+    }
+    writer.handle_news(others[2], News::Noted(commit));
+    assert_eq!(writer.floor(), commit);
 }
 
 #[test]

@@ -165,6 +165,8 @@ impl World {
                 let spread = *spreads.choose(&mut self.rng).expect("there are choices");
                 self.cut_power(spread);
             }
+            // The logs might lapse before a cut that is already planned.
+            Step::Trouble if self.power.is_cut && self.scenario.setup.faults == Faults::PowerAndLapses => {}
             Step::Trouble => self.trouble_disks(),
             Step::Suspend => self.power.is_suspending |= !self.power.is_cut,
             Step::Off(id) => self.switch_off(id),
