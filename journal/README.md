@@ -193,6 +193,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [suspend](suspend.md) | Saving a guest as one more view, and when a snapshot is stale. |
 | [redo-log](redo-log.md), [redo-log-on-nodes](redo-log-on-nodes.md) | Surviving a power cut of all nodes: the records, the writer, bad disks and stale logs. |
 | [lapsing-logs](lapsing-logs.md) | `--durable auto`, the client that resumes by itself, 200 real cuts, and why the default stays off. |
+| [lapses-on-record](lapses-on-record.md) | What `exec --config` sees in a lapse, suspending beside a bad log, and which of the log's aims hold. |
 | [one-state-machine](one-state-machine.md) | A run's life with no I/O, and its model. |
 | [work-that-stays](work-that-stays.md) | Which disks are kept when a job succeeds. |
 | [growing](growing.md) | More memory and vCPUs for a running guest. |

@@ -64,5 +64,5 @@ In the second pair, vCPUs waited for epochs for 2% and 3% of their time. No prof
 
 - `durable_cost` is not shown to be at most 1.15: the pairs above give 0.89, 1.04 and 1.66.
 - About 210 scripts of `tests/defects` start a cluster, and would keep logs. Many expect a lost guest. They have not been run with `auto`.
-- A guest with logs is suspended by their sync, so one dropped log fails a suspension for which a share might have had room.
-- During a lapse, a command that has no state folder notes no mark. If no client is attached, no disk changes and no good log records the lapse before a cut, what that command saw can be taken back.
+
+Two more reasons [have gone](lapses-on-record.md): a dropped log failed a suspension, and what a command with no state folder saw in a lapse could be taken back.
