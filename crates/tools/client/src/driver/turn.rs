@@ -2,6 +2,7 @@
 //!
 //! There is no queue. Whoever reserves the node with the lowest address has the cluster, so two that try at once never hold a part each.
 
+use std::mem;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::thread::sleep;
@@ -24,7 +25,7 @@ pub(crate) fn take<T>(
 ) -> Result<T, Error> {
     let cluster = Subject::Cluster { addresses: addresses.into(), keys: keys.into() };
     let occupant = || Status::of(&cluster, status(&cluster).ok()?).ok()?.occupant();
-    let mut has_waited = false;
+    let (mut has_waited, mut has_named_a_silence) = (false, false);
     loop {
         match attempt() {
             Err(error @ Error::Busy(_)) if !waits => {
@@ -35,8 +36,12 @@ pub(crate) fn take<T>(
                 say(format_args!("waiting until every node is idle{whose}"));
             }
             Err(Error::Busy(_)) => {}
-            // Nodes come and go while the other guest runs.
-            Err(Error::Unreachable { .. }) if has_waited => {}
+            // Nodes come and go while the other guest runs, and one may still be down when it has ended.
+            Err(error @ Error::Unreachable { .. }) if has_waited || waits && occupant().is_some() => {
+                if !mem::replace(&mut has_named_a_silence, true) {
+                    say(format_args!("waiting until every node is idle; {error}"));
+                }
+            }
             outcome => return outcome,
         }
         has_waited = true;
