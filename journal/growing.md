@@ -40,6 +40,10 @@ vCPUs exist from the boot, and `maxcpus=` keeps the spare ones off. The device t
 
 The plan was to give `Board` a version first. It turned out to need no new field: the device is a new variant at the end of `Occupant`, whose position is its version, and old snapshots read as before.
 
+A separate review checked that for later releases. The devices outside `Occupant`, and the vCPUs, have no variant to add. But a checkpoint is only ever read behind a share's manifest, which has the writer's protocol,
+or behind a segment's header, which has the log's format. So a release that changes one can tell which layout follows, and a field in `Board` would say nothing more. What was missing was a guard: no guest in `tests/formats` has a share or
+added memory, so a change to those two devices failed no test but the protocol's. A test in `virtio/mod.rs` now holds their saved bytes.
+
 ## What it costs
 
 - Every guest's kernel has memory hotplug: about 0.5 MiB of page tables, and a sysfs entry for each 128 MiB. The boot of 1.5 TB has not been timed with it.

@@ -129,3 +129,23 @@ fn occupants(config: &Config) -> impl Iterator<Item = Occupant> {
         .chain(config.has_host_files.then(|| Occupant::Fs(Fs::default())))
         .chain((config.spare_ram_bytes > 0).then(|| Occupant::Memory(Memory::new(config.ram_sizes()))))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::growth::RamSizes;
+
+    /// No guest in `tests/formats` has these two.
+    #[test]
+    fn shares_and_added_memory_are_read_as_releases_saved_them() {
+        let mut memory = Memory::new(RamSizes { boot_bytes: 1, most_bytes: 2 });
+        memory.requested_bytes = 3;
+        let saved: [(&[u8], _); 2] = [
+            (&[3, 0, 0, 0], Occupant::Fs(Fs::default())),
+            (&[5, 1, 2, 3, 0, 0, 0], Occupant::Memory(memory)),
+        ];
+        for (bytes, device) in saved {
+            assert_eq!(postcard::take_from_bytes(bytes), Ok((device, &[][..])));
+        }
+    }
+}
