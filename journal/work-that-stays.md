@@ -37,6 +37,25 @@ At first a short job could leave any amount in `/tmp` beside a result, and `/dev
 | The runner always sends it | Only the client knows the verdict, and most such files are scratch. |
 | **The client holds back the order to power off, and fetches it by a visit if the disk is kept** | Chosen. A signal or a full state folder leaves the guest to `attach`, since it has the only copy. Shares are served, and a power cut is resumed from, until the fetch ends. The runner's records are stored as they come, and `cp` replays those that it is asked for. |
 
-**What is left.** Under 8 MiB of loose files in `/tmp` or `/dev/shm` are lost beside another result, and under 1 MiB beside none. Nothing tells those from a sort's leftovers. A tmpfs that the job mounts itself is not counted.
+## What is too small to keep a disk for
 
-**Tests.** In `tests/defects/results`: `result-beside-a-log-destroyed`, `unmounted-disk-loses-the-work`, `empty-out-exits-0`, and `work-is-told-from-scratch`, with 25 jobs; `work-in-memory-outlives-kills` and `work-in-memory-outlives-a-hangup`.
+That still lost files with status 0. [A separate review](a-weeks-job.md) lost 50 KB in `/tmp`, and also `-o ../contigs.fa` beside a `--workdir`, since work under 32 KiB is never much.
+No threshold mends that, because nothing tells such a file from a sort's leftovers. But the files that the rule lets go are small, so they need no judging.
+
+| Option | |
+|---|---|
+| Lower the thresholds | Most jobs would keep a disk on three servers. |
+| Keep every disk for a day | Terabytes, and nobody runs to free them. |
+| Put the files in `--out` | Scratch would litter the results, and a run may have none. |
+| Fetch them by a visit, as `/dev/shm` is | Nearly every job would hold back its power, and need the guest's network. |
+| **The runner sends a tar archive of up to 8 MiB in the job stream, and the client shelves it if it frees the disk** | Chosen. The servers hold nothing, and the shelf has 256 MiB at most. |
+
+A piece has its offset, so a repeated one does no harm. The archive is larger than what the guest can hold back, so the client syncs it and lets the guest forget it. It must therefore come before the records that tell how the job
+ended, which a state folder of any age must be able to read again. A first draft had it after them.
+
+A file that is open to all, straight in `/tmp`, was named by the user, as such a folder was. Those and all work must fit, or the disk is kept. So 10 MB in `/tmp/contigs.fa` no longer pass for scratch beside a result of 2 MB.
+
+**What is left.** Private files and those in a scratch folder, such as `$TMPDIR` or `tmp/`, are lost beyond 8 MiB in all, if they are under 1,000 times the results. A tmpfs that the job mounts itself is not counted.
+A state folder that is rolled back while the archive arrives gets one with a hole.
+
+**Tests.** In `tests/defects/results`: `result-beside-a-log-destroyed`, `unmounted-disk-loses-the-work`, `empty-out-exits-0`, and `work-is-told-from-scratch`, with 25 jobs; `work-in-memory-outlives-kills` and `work-in-memory-outlives-a-hangup`; `small-work-outlives-its-disk`.

@@ -79,8 +79,9 @@ static void handle_power_button(int signal) {
     errno = saved;
 }
 
-// The disks come first: if the results never arrive, the root disk is where the user finds them.
-static void hand_over(bool wants_results, int status) {
+// The disks come first: if the results never arrive, the root disk is where the user finds them. Says whether it has told
+// of results that stay there.
+static bool hand_over(bool wants_results, int status) {
     bool has_unsent_results = !wants_results && has_results();
     sync_data_disks();
     if (has_unsent_results || status != 0 || was_command_stopped())
@@ -91,6 +92,7 @@ static void hand_over(bool wants_results, int status) {
     send_workdir();
     if (has_unsent_results)
         send_record((struct header){.kind = UNSENT}, "", "");
+    return has_unsent_results;
 }
 
 static void power_off(void) {
@@ -129,8 +131,11 @@ static void run_job(void) {
     settle_commands_marks();
     adopt_commands_mounts();
     mark_covered();
-    hand_over(request.wants_results, status);
+    bool keeps_disk = hand_over(request.wants_results, status);
     bool has_left_files = status == 0 && has_changed_files();
+    // The client lets the guest forget the archive, so nothing that tells how the job has ended may come before it.
+    if (has_left_files && !keeps_disk)
+        send_small_files();
     uint64_t stdout_bytes = finish_output();
     if (has_left_files)
         send_tally(stdout_bytes);

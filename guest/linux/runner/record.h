@@ -36,6 +36,7 @@ enum kind {
     REMOVE,
     MOUNT_DISK,
     REACH,
+    ARCHIVE,
 };
 
 // What a share's mount point has beneath its mount, so that a kept disk tells it from a file or folder of the job's.

@@ -121,7 +121,13 @@ bool has_results(void);
 void begin_tally(void);
 void tally_sent_file(const char *name, const struct stat *file, uint64_t digest);
 bool has_changed_files(void);
+void send_small_files(void);
 void send_tally(uint64_t stdout_bytes);
+
+// archive.c
+void offer_to_archive(const char *path, uint64_t bytes, bool is_wanted);
+bool do_wanted_files_fit(void);
+void send_archive(void);
 
 // disks.c
 bool find_data_disks(void);

@@ -1,6 +1,6 @@
 // A count of what the job has written: what has left the guest, and what would end with it.
 //
-// The runner only counts. crates/tools/job/src/tally.rs reads the count, and decides whether the root disk is kept.
+// The runner counts, and sends an archive of what is small. crates/tools/job/src/tally.rs reads the count, and decides whether the root disk is kept.
 
 #include <argz.h>
 #include <errno.h>
@@ -21,6 +21,8 @@
 #define MEMORY "/dev/shm"
 
 enum { MOST_SPOTS = 3 };
+// So much work keeps the disk, whatever else the count says.
+enum { MUCH_BYTES = 1 << 20 };
 
 // The start of the record's data. The spots follow, each as its bytes and its path, ended by a zero.
 struct counts {
@@ -42,7 +44,7 @@ static struct counts counts;
 // The largest spots with work, and with scratch files, each from the largest down.
 static struct spot largest[2][MOST_SPOTS];
 static struct timespec staged_at;
-static uint64_t began_ms, disk_bytes_before, memory_bytes;
+static uint64_t began_ms, disk_bytes_before, memory_bytes, named_bytes;
 static void *sent_files;
 static char *inputs;
 static size_t inputs_bytes;
@@ -115,10 +117,10 @@ static bool is_for_scratch(const char *path) {
     return matches(path, places, 0) || (chosen && strcmp(path, chosen) == 0 && strcmp(path, "/job") != 0);
 }
 
-// Programs make their temporary folders private. One that is open to all, straight in a common place, was named by the user.
-static bool is_users_choice(const char *parent, const struct statx *folder) {
+// Programs make their temporary files and folders private. One that is open to all, straight in a common place, was named by the user.
+static bool is_users_choice(const char *parent, const struct statx *file) {
     static const char *const common[] = {"/tmp", "/var/tmp", MEMORY, "/container/var/tmp", CONTAINERS "/*/changes/var/tmp", NULL};
-    return (folder->stx_mode & S_IROTH) && matches(parent, common, FNM_PATHNAME);
+    return (file->stx_mode & S_IROTH) && matches(parent, common, FNM_PATHNAME);
 }
 
 // A project may lie below /tmp, with its results beside its inputs.
@@ -180,6 +182,10 @@ static uint64_t count_folder(const char *folder, dev_t device, bool is_part, boo
                 add_spot(path, below, has_scratch);
         } else if (S_ISREG(file.stx_mode)) {
             total += bytes = count_file(path, &file);
+            bool is_named = is_scratch && is_users_choice(folder, &file);
+            named_bytes += is_named ? bytes : 0;
+            if (bytes > 0 && counts.work_bytes < MUCH_BYTES)
+                offer_to_archive(path, file.stx_size, is_named || !is_scratch);
         }
         if (bytes > 0 && files++ == 0)
             last_file = path;
@@ -212,7 +218,17 @@ bool has_changed_files(void) {
     if (statfs(MEMORY, &system) == 0 && system.f_type == TMPFS_MAGIC && stat(MEMORY, &root) == 0)
         count_folder(MEMORY, root.st_dev, false, true);
     memory_bytes = counts.work_bytes + counts.scratch_bytes - on_disk;
+    // Only the disk can keep what the archive cannot.
+    if (!do_wanted_files_fit()) {
+        counts.scratch_bytes -= named_bytes;
+        counts.work_bytes = MAX(counts.work_bytes + named_bytes, MUCH_BYTES);
+    }
     return counts.work_bytes + counts.scratch_bytes > 0;
+}
+
+void send_small_files(void) {
+    if (counts.work_bytes < MUCH_BYTES)
+        send_archive();
 }
 
 // A path that is too long for the record is left out.

@@ -37,6 +37,10 @@ const STDIN_FILE: &str = "stdin";
 pub(crate) const UNDELIVERED_FILE: &str = "undelivered";
 /// The guest's count of what has stayed on its root disk, if anything has.
 pub(crate) const TALLY_FILE: &str = "tally";
+/// The smallest of those files, as a tar archive.
+pub(crate) const ARCHIVE_FILE: &str = "stayed.tar";
+/// Twice what the runner sends at most.
+const MOST_ARCHIVE_BYTES: u64 = 16 << 20;
 /// The most memory that the guest has had in use, once the job has ended.
 pub(crate) const PEAK_FILE: &str = "peak";
 /// Exists if some of that is in `/dev/shm`.
@@ -110,9 +114,16 @@ impl Job {
         fs::create_dir_all(folder).map_err(JobError::state(folder))?;
         let file = ProgressFile::lock(&folder.join(PROGRESS_FILE))?;
         file.save(&progress)?;
-        for name in
-            [DELIVERED_FILE, UNDELIVERED_FILE, TALLY_FILE, MEMORY_FILE, PEAK_FILE, WORKDIR_FILE, MERGED_FILE]
-        {
+        for name in [
+            DELIVERED_FILE,
+            UNDELIVERED_FILE,
+            TALLY_FILE,
+            ARCHIVE_FILE,
+            MEMORY_FILE,
+            PEAK_FILE,
+            WORKDIR_FILE,
+            MERGED_FILE,
+        ] {
             if_present(fs::remove_file(folder.join(name))).map_err(JobError::state(folder))?;
         }
         // A spool's length says how much input there has been, so an earlier job's must go.
@@ -484,7 +495,7 @@ impl Job {
                 Some(results),
             ) => {
                 results.lock();
-                self.sync_if_due(results, record, following_bytes)?;
+                self.sync_if_due(record, following_bytes, || results.sync_before(record))?;
                 let were_all_delivered = results.undelivered() == 0;
                 results.apply(record)?;
                 if were_all_delivered && results.undelivered() > 0 {
@@ -496,7 +507,15 @@ impl Job {
                 }
             }
             (Phase::Running, Kind::Unsent, _) => {}
+            (Phase::Running, Kind::Archive, _) if record.number < MOST_ARCHIVE_BYTES => {
+                self.sync_if_due(record, following_bytes, || self.sync_archive())?;
+                let path = self.folder.join(ARCHIVE_FILE);
+                let file = fs::File::options().write(true).create(true).truncate(false).open(&path);
+                file.and_then(|it| it.write_all_at(record.data, record.number))
+                    .map_err(JobError::state(&path))?
+            }
             (Phase::Running, Kind::Tally, _) => {
+                self.sync_archive()?;
                 if record.number > 0 {
                     self.write_note(MEMORY_FILE, &[])?;
                     self.state.lock().holds_power = true;
@@ -545,7 +564,7 @@ impl Job {
         }
         let (workdir, draft) = self.draft.get().expect("it has just been set");
         draft.lock();
-        self.sync_if_due(draft, record, following_bytes)?;
+        self.sync_if_due(record, following_bytes, || draft.sync_before(record))?;
         if record.kind != Kind::Workdir {
             return draft.apply(record);
         }
@@ -562,9 +581,21 @@ impl Job {
         workdir.remove_draft()
     }
 
+    fn sync_archive(&self) -> Result<(), JobError> {
+        let sync = |path: &Path| if_present(fs::File::open(path).and_then(|it| it.sync_all())).map(drop);
+        sync(&self.folder.join(ARCHIVE_FILE))
+            .and_then(|()| sync(&self.folder))
+            .map_err(JobError::state(&self.folder))
+    }
+
     /// A closed file takes no more data, so a replay must begin at its making or at its closing, not in between.
     /// Nor may one begin before a merge, which gives the files second names.
-    fn sync_if_due(&self, results: &Results, next: &Record, following_bytes: usize) -> Result<(), JobError> {
+    fn sync_if_due(
+        &self,
+        next: &Record,
+        following_bytes: usize,
+        sync: impl FnOnce() -> Result<(), JobError>,
+    ) -> Result<(), JobError> {
         let (offset, is_due) = {
             let mut state = self.state.lock();
             let offset = state.progress.settled[Stream::Job.index()];
@@ -576,7 +607,7 @@ impl Job {
             (offset, is_due)
         };
         if is_due {
-            results.sync_before(next)?;
+            sync()?;
             self.delivered.lock().sync()?;
             self.update(|progress| progress.replay_from = offset)?;
             let mut state = self.state.lock();

@@ -104,6 +104,8 @@ pub enum Kind {
     MountDisk,
     /// In: take calls for the next server of `--reach` at the IPv4 address `number` and the port `mode`. Any `name` is for that address.
     Reach,
+    /// Out, before a [`Kind::Tally`]: `data` lies at `number` in a tar archive of the smallest files that stay.
+    Archive,
 }
 
 /// A hash of a file that is cheap for the guest. It finds accidents, and is never zero, which stands for none.
@@ -144,7 +146,7 @@ impl JobStage {
 
 impl Kind {
     /// Every kind.
-    pub const ALL: [Self; 27] = [
+    pub const ALL: [Self; 28] = [
         Self::Ready,
         Self::Argument,
         Self::Folder,
@@ -172,6 +174,7 @@ impl Kind {
         Self::Remove,
         Self::MountDisk,
         Self::Reach,
+        Self::Archive,
     ];
 }
 

@@ -6,7 +6,8 @@ use std::{fs, io};
 use serde::de::DeserializeOwned;
 
 use crate::job::{
-    MEMORY_FILE, PEAK_FILE, PROGRESS_FILE, REQUEST_FILE, TALLY_FILE, UNDELIVERED_FILE, WORKDIR_FILE,
+    ARCHIVE_FILE, MEMORY_FILE, PEAK_FILE, PROGRESS_FILE, REQUEST_FILE, TALLY_FILE, UNDELIVERED_FILE,
+    WORKDIR_FILE,
 };
 use crate::progress::Progress;
 use crate::request::SavedRequest;
@@ -33,6 +34,11 @@ impl Job {
         let path = folder.join(TALLY_FILE);
         let decode = |bytes: Vec<u8>| Tally::decode(&bytes).ok_or(io::ErrorKind::InvalidData.into());
         if_present(fs::read(&path).and_then(decode)).map_err(JobError::state(&path))
+    }
+
+    /// Where a tar archive of the smallest files of its [tally](Self::tally) is, if the guest has sent one.
+    pub fn archive(folder: &Path) -> PathBuf {
+        folder.join(ARCHIVE_FILE)
     }
 
     /// Whether some of its [tally](Self::tally) is in `/dev/shm`, and so ends with the guest even if the root disk is kept.

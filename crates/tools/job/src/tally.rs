@@ -11,7 +11,7 @@ use crate::printable;
 
 /// Less work than this is never much beside a result.
 const LITTLE_BYTES: u64 = 32 << 10;
-/// This much work always is.
+/// This much work always is, so the runner sends no archive beside it.
 const MUCH_BYTES: u64 = 1 << 20;
 /// A job that has taken this long is too dear to repeat, so a few lines do not pass for its result.
 const LONG_JOB_SECONDS: u64 = 300;

@@ -11,7 +11,7 @@ use crate::cluster::target::Target;
 use crate::cluster::visit::Visit;
 use crate::lifecycle::Leniency;
 use crate::recovery::folders::Folders;
-use crate::recovery::{evidence, memory_files, remains};
+use crate::recovery::{archives, evidence, memory_files, remains};
 use crate::sizing::machine::ROOT_SERIAL;
 use crate::streams::protected::Protected;
 use crate::{Error, StateFolder, Subject, say};
@@ -37,7 +37,11 @@ pub fn copy(
     let run = state.run()?;
     let has_ended = run.has_ended();
     if has_ended && !run.holds_results {
-        return Err(Error::NoRemains);
+        return Err(match archives::find(&run) {
+            Some(path) => Error::NoRemains
+                .with_advice(format!("small files that stayed on it are in {}", path.display())),
+            None => Error::NoRemains,
+        });
     }
     state.check_apart_from(folder)?;
     let results = open(protected.with_run(state, &run))?;

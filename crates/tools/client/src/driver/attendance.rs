@@ -207,7 +207,7 @@ impl Attendance {
                 streams.give_back_stdin().unwrap_or_else(say);
                 let shortfall = streams.shortfall().inspect(|shortfall| say(shortfall));
                 let has_other = run.disk.is_some() || Job::has_workdir(&state.job());
-                let verdict = remains::judge(state, Outlets { has_out: streams.has_out(), has_other });
+                let verdict = remains::judge(state, run, Outlets { has_out: streams.has_out(), has_other });
                 return Ok(Event::Results(shortfall, verdict));
             }
             Duty::SaveMemoryFiles => return self.save_memory_files(state, nodes, run),

@@ -1,5 +1,6 @@
 //! Getting a guest's disks out of their replicas.
 
+pub(crate) mod archives;
 pub(crate) mod backup;
 pub(crate) mod data_disk;
 pub(crate) mod evidence;

@@ -3,17 +3,20 @@
 //! From the moment that a job starts, its replicas are kept at any ending, until the job has succeeded and the client
 //! has all the results, or the user lets them go. So an ending that nobody foresaw loses nothing that the guest had synced.
 
+use std::io::{self, IsTerminal};
 use std::path::Path;
 
 use spanvm_disk::{Recovered, Target};
 use spanvm_job::{CHANGES_PATH, Ext4, Job, Outlets, RESULTS_PATH, Results, Verdict, salvage};
 
+use super::archives;
 use crate::folder::links;
 use crate::record::run::Run;
 use crate::{Error, StateFolder, say};
 
-/// Judges what a job has left on its root disk, and tells the user if that is to be kept. A count that cannot be read may be of work.
-pub(crate) fn judge(state: &StateFolder, outlets: Outlets) -> Verdict {
+/// Judges what a job has left on its root disk, and tells the user if that is to be kept. If not, its archive is.
+/// A count that cannot be read may be of work.
+pub(crate) fn judge(state: &StateFolder, run: &Run, outlets: Outlets) -> Verdict {
     let tally = match Job::tally(&state.job()) {
         Ok(Some(tally)) => tally,
         Ok(None) => return Verdict::Free,
@@ -24,7 +27,16 @@ pub(crate) fn judge(state: &StateFolder, outlets: Outlets) -> Verdict {
     };
     let verdict = tally.judge(outlets);
     match verdict {
-        Verdict::Free => {}
+        Verdict::Free => match archives::keep(state, run) {
+            Ok(Some(path)) if io::stderr().is_terminal() => {
+                say(format_args!("{tally}; see {}", path.display()))
+            }
+            Ok(_) => {}
+            Err(error) => {
+                say(format_args!("{tally}; {error}"));
+                return Verdict::Keep;
+            }
+        },
         Verdict::Keep => say(tally),
         Verdict::Fail => {
             say(format_args!("--out has no result, since only {RESULTS_PATH} goes there, and {tally}"))
