@@ -116,7 +116,7 @@ pub enum Error {
     StaleOverExisting(PathBuf),
     #[error("there is no folder of this user's to keep the run's state in: name one with --state")]
     NoHome,
-    #[error("found no guest: if it was started with --state, give the same here")]
+    #[error("found no guest: if it was started with --state, give the same here, which `spanvm list` shows")]
     NoUnnamedRun,
     #[error("found several guests: choose one of {} with --state", listed(.0))]
     WhichRun(Vec<PathBuf>),
