@@ -6,10 +6,12 @@
 //!
 //! A longer wire adds time and nothing else. So held frames are served as sockets are: urgent lanes first, and the others
 //! in turn, a batch at a time. A backlog in one lane holds up no other, and keeps no thread for long.
+//! Nor does a poll that finds nothing due take a lock, for which others would sleep.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
@@ -18,15 +20,19 @@ use spanvm_units::Lane;
 use crate::link::Link;
 use crate::poller::LinkId;
 use crate::record::BATCH_BYTES;
+use crate::socket::briefly;
 use crate::sys;
 
 /// A sleep ends tens of microseconds late, so the last of a frame's time is spent polling.
 const SLEEP_MARGIN: Duration = Duration::from_micros(200);
+const NEVER: u64 = u64::MAX;
 
 pub struct DelayLine {
     delay: Duration,
-    /// When a thread last looked at the sockets.
-    looked: Mutex<Instant>,
+    origin: Instant,
+    /// When a thread last looked at the sockets, and when the next batch is due.
+    looked_ns: AtomicU64,
+    due_ns: AtomicU64,
     state: Mutex<State>,
 }
 
@@ -91,12 +97,14 @@ impl State {
 
 impl DelayLine {
     pub fn new(delay: Duration) -> Self {
-        Self { delay, looked: Instant::now().into(), state: Mutex::default() }
+        let (looked_ns, state) = Default::default();
+        Self { delay, origin: Instant::now(), looked_ns, due_ns: NEVER.into(), state }
     }
 
     /// Notes the end of a look at the sockets, and returns the time before it in which nobody looked.
     pub fn end_look(&self, began: Instant) -> Range<Instant> {
-        std::mem::replace(&mut *self.looked.lock(), Instant::now())..began
+        let looked_ns = self.looked_ns.fetch_max(self.nanos(Instant::now()), Ordering::Relaxed);
+        self.origin + Duration::from_nanos(looked_ns)..began
     }
 
     /// Reads a link as [`Link::read`] does, and holds its frames.
@@ -113,29 +121,53 @@ impl DelayLine {
                 due.set(now + self.delay.saturating_sub(waited));
                 Ok(count)
             },
-            |frame| self.state.lock().hold(link.id, Held { due: due.get(), bytes: frame.to_vec() }),
+            |frame| {
+                let held = Held { due: due.get(), bytes: frame.to_vec() };
+                self.change(|state| state.hold(link.id, held))
+            },
         )
     }
 
     /// Delivers the urgent frames whose time has come, and begins batches of the others for as long as `budget`.
     pub fn release(&self, budget: Duration, mut deliver: impl FnMut(LinkId, &[u8])) {
         // Read once, since other threads may read frames as fast as this one delivers them. They release too.
-        let now = Instant::now();
+        let Some(now) = self.next_due().map(|_| Instant::now()) else { return };
         while self.serve_next(now, true, &mut deliver) {}
-        let began = Instant::now();
+        let Some(began) = self.is_due(now).then(Instant::now) else { return };
         while self.serve_next(now, false, &mut deliver) && began.elapsed() <= budget {}
     }
 
     fn serve_next(&self, now: Instant, is_urgent: bool, mut deliver: impl FnMut(LinkId, &[u8])) -> bool {
-        let Some((link, batch)) = self.state.lock().begin_turn(now, is_urgent) else { return false };
+        let turn = self.is_due(now).then(|| self.change(|state| state.begin_turn(now, is_urgent)));
+        let Some((link, batch)) = turn.flatten() else { return false };
         batch.into_iter().for_each(|held| deliver(link, &held.bytes));
-        self.state.lock().end_turn(link);
+        self.change(|state| state.end_turn(link));
         true
     }
 
     /// How long a poll may sleep, if a frame is waiting for one.
     pub fn longest_sleep(&self) -> Option<Duration> {
-        let due = self.state.lock().queues.iter().filter_map(Queue::due_at).min()?;
-        Some(due.saturating_duration_since(Instant::now() + SLEEP_MARGIN))
+        Some(self.next_due()?.saturating_duration_since(Instant::now() + SLEEP_MARGIN))
+    }
+
+    fn is_due(&self, now: Instant) -> bool {
+        self.next_due().is_some_and(|due| due <= now)
+    }
+
+    fn next_due(&self) -> Option<Instant> {
+        let due_ns = self.due_ns.load(Ordering::SeqCst);
+        (due_ns != NEVER).then(|| self.origin + Duration::from_nanos(due_ns))
+    }
+
+    fn change<R>(&self, change: impl FnOnce(&mut State) -> R) -> R {
+        let mut state = briefly(|| self.state.try_lock()).unwrap_or_else(|| self.state.lock());
+        let result = change(&mut state);
+        let due = state.queues.iter().filter_map(Queue::due_at).min();
+        self.due_ns.store(due.map_or(NEVER, |due| self.nanos(due)), Ordering::SeqCst);
+        result
+    }
+
+    fn nanos(&self, time: Instant) -> u64 {
+        (time - self.origin).as_nanos() as u64
     }
 }

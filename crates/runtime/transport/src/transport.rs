@@ -277,7 +277,8 @@ impl Transport {
 
     fn poll_through(&self, delay: &DelayLine, wait: Duration, mut deliver: impl FnMut(LinkId, &[u8])) {
         let began = Instant::now();
-        let events = self.poller.poll(delay.longest_sleep().map_or(wait, |longest| wait.min(longest)));
+        let longest = if wait.is_zero() { None } else { delay.longest_sleep() };
+        let events = self.poller.poll(longest.map_or(wait, |longest| wait.min(longest)));
         let unwatched = delay.end_look(began);
         let mut changed = false;
         for ready in events {
