@@ -75,6 +75,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [lean-passes](lean-passes.md) | Passes that are planned by counts, repairs, and a dense cache. |
 | [lone-scans](lone-scans.md), [walkers](walkers.md) | What lone threads wait for, and why following several chains at once is not in the product. |
 | [lone-tables](lone-tables.md) | What each of idba's slow stretches waits for, a lone thread's buffer and rehash, and what a node holds beyond its cap. |
+| [trials-in-one-run](trials-in-one-run.md) | Two whole runs of idba, and eight settings that took turns within one. |
 | [heaps-and-turns](heaps-and-turns.md) | abyss's private heaps, its reader's turns, and tables that are dear to one node. |
 | [steering-by-trace](steering-by-trace.md) | Short gatherings for a vCPU that is behind, and whole pages for a lone thread with room. |
 | [progress-in-chunks](progress-in-chunks.md), [loops-of-calls](loops-of-calls.md), [quiet-regions](quiet-regions.md) | Chunks that keep failing, loops of system calls, and copies of tables that are only read. |
