@@ -114,9 +114,6 @@ pub struct Grains {
     /// For each page. Every miss reads its state, and so that is kept apart from what changes all the time.
     states: Box<[AtomicU8]>,
     rents: Box<[AtomicU16]>,
-    /// For each page, the last window of blocking misses in which it had one, plus one.
-    stops: Box<[AtomicU16]>,
-    stop_count: Fetches,
     /// With chunks, how often each page has been taken away since it was bought. Each time makes it four times as dear.
     strikes: Box<[AtomicU8]>,
     regions: Regions,
@@ -160,8 +157,6 @@ impl Grains {
             states: sparse_table(count),
             strikes: sparse_table(if usage.are_in_chunks() { count } else { 0 }),
             rents: sparse_table(count.min(window_fetches * RENTS_PER_WINDOW_FETCH)),
-            stops: sparse_table(count.min(window_fetches * RENTS_PER_WINDOW_FETCH)),
-            stop_count: Fetches::default(),
             is_gathered: false,
             has_programs: false.into(),
             lacks_threads: false.into(),
@@ -310,13 +305,6 @@ impl Grains {
             _ => BLOCKING_RENT,
         };
         self.pay(line.page(), rent);
-        if let Some(last) = entry(&self.stops, line.page()).filter(|_| self.are_far()) {
-            let window = (self.stop_count.0.fetch_add(1, Relaxed) / self.window_fetches + 1) as u16;
-            if last.swap(window, Relaxed) == window {
-                last.store(0, Relaxed);
-                self.pay(line.page(), PRICE);
-            }
-        }
     }
 
     /// A program must wait for a whole page, so many instructions after its vCPU last did. Another node may have taken it.
