@@ -28,11 +28,11 @@ The standard errors are 0.5 to 2%, and 3.5% for the odds of links in counting an
 | A stream buys one page ahead, and not six | 1.02 | 1.03 | 1.02 | 1.01 |
 
 Only the delay line was changed. Its idle polls took several locks each, and were a tenth of the busy cores' samples in the walk. That is a cost of `--add-round-trip`, and of no real link. Frames are held for as long as before.
-**Its gain of about 1% is within the noise,** and a chase of pointers on three nodes showed none: 81 and 66 µs a step before, and 76 and 76 after.
+**Its gain of about 1% is within the noise,** and a chase of pointers on three nodes, which ran on owned lines, showed none: 81 and 66 µs a step before, and 76 and 76 after.
 
 ## What failed, and wrong guesses
 
-- **That a third of the cores go to TCP.** They go to polling. Translated code is 7% of the host's samples, and the clock, `epoll` and the way into the kernel are over a quarter.
+- **That a third of the cores go to TCP.** They go to polling. Translated code is a tenth of the busy cores' samples, and the clock, `epoll` and the way into the kernel are over a quarter.
 - **That the host paces the lanes.** Their sockets had rates of hundreds of gigabits a second, and no unsent bytes.
 - **Buying a page at its second blocking miss,** in a window that counts only those. On ten nodes of one core, aligning's single trips fell from 10,500 a second to 5,900, at 510 to 630 MIPS against 510 to 650.
   The waits moved to batches and whole pages. The commit "Buy no page for its blocking misses" has the code.
