@@ -73,3 +73,18 @@ The rules for `--reach` found a repeated call and a wrong answer that were plant
 - 104 promises of the list, whose scenarios did not run.
 - `--wait`, `--or-resume`, `--workdir`, a resume with no client waiting, and logs beside bad disks.
 - More than ten nodes, nodes with cores of their own, and any commit after f3fae31a.
+
+## What was added to the check afterwards
+
+Each ran once, on four cores, and broke nothing.
+
+| | How | Seen |
+|---|---|---|
+| `disks` keeps its disk full | ext4 is told to hold all of its blocks back, so what the node frees is of no use to it. | The replica was given up, and the worst wait was 2.4 s. |
+| `bulk`: direct input | The guest has slots for asynchronous writes only once an input has gone that way. | 32 slots, and the cut came after 40 of 160 MiB. |
+| `bulk`: holes | Replicas shrink as zeros are written. | By 128 MiB, with the cut among the writes. |
+| `mended` | The bytes that a repair reads for each that it rebuilds, against 2*w* + 2. | 10.5 with stripes of 8. Beside a hub, with stripes of 7, it was 18.5, and the check said that it had missed its case. |
+
+Reading those files by `exec` and `cp` beside the load, with five nodes on two cores, took over a minute for 160 MiB. So the job itself sums them, before and after the load.
+
+**Bounces are still not shown.** A spread guest with a table of 1 MiB had 11,626 chunks, but 7,537 in a run half as long with `SPANVM_WITHOUT=bounces`. So chunks beside a small table are no sign of them. They need a count of their own.

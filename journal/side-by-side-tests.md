@@ -69,3 +69,8 @@ and the other wide stages about 1,000. The scripts filled all lanes for the last
 
 None was taken. All of them together would give about 25 minutes, and each makes some test likelier to fail. What is left is more cores, or fewer tests: most scripts spend their time in
 real timeouts, which the client's model and the simulator could run on a made-up clock. `tests/run` now prints for how long its lanes stood empty, so the next whole run can check this count.
+
+## Compiling once
+
+`make planted` built the programs without the tests' dependencies, which add features to `rustix` and `getrandom`. So the client, the node and every other crate above those two were compiled for it, and then again for the tests,
+one build after the other, while all lanes waited. One command now builds both, and `cargo test` and `cargo nextest` then compile nothing. The gain was not timed. It can be only a part of the builds' 2:21.

@@ -1,5 +1,6 @@
 """Faults on paths that no count names. Each scenario shows by another sign that its path ran, or says that it was missed."""
-import json, subprocess, time
+import filecmp, json, subprocess, time
+from pathlib import Path
 from typing import Any
 from clients import Linux, background
 from cluster import Server, sh
@@ -10,12 +11,6 @@ MIB = 1 << 20
 
 def note_sign(guest: Linux, name: str, is_seen: bool, what: str) -> None:
     guest.note("sign", name=name, what=what) if is_seen else guest.note("missed", promises=[], why=f"there is no sign of {name}: {what}")
-
-
-def check_file(guest: Linux, promise: str, path: str, expected: str) -> None:
-    """Reads it from the guest's disk, and not from its cache."""
-    got = guest.ask("exec", "--", "sh", "-c", f"dd if={path} iflag=direct bs=1M status=none | cksum").stdout.decode().strip()
-    guest.fact(promise, got == expected, f"{path} has the sum {got}, and should have {expected}")
 
 
 def replica_mib(server: Server) -> int:
@@ -43,10 +38,11 @@ def bulk(setting: Any) -> None:
         staged.append(most() - before), cut_devices("in a large input", devices)
 
     cutter = background(cut_in_input)
-    guest.begin(16, "--in", "large"), cutter.join(10), mend(guest)
+    guest.begin(16, "--in", "large", before="dd if=large iflag=direct bs=1M status=none | cksum >out/sum", after="&& mv large out")
+    cutter.join(10), mend(guest)
     contexts = int(guest.ask("exec", "--", "cat", "/proc/sys/fs/aio-nr").stdout)
     note_sign(guest, "direct input", bool(contexts and staged and staged[0] < size_mib), f"the guest has {contexts} slots for direct writes, and the cut came after {staged} MiB")
-    check_file(guest, "inputs", "large", subprocess.getoutput("cksum <large"))
+    expected = subprocess.check_output("cksum <large", shell=True)
 
     before = max(map(replica_mib, guest.holders("disk")))
     zeros = f"dd if=/dev/zero of=large bs=1M seek=16 count={size_mib - 32} conv=notrunc status=none"
@@ -58,24 +54,22 @@ def bulk(setting: Any) -> None:
     guest.fact("exec", writer.wait(120) == 0, f"writing zeros gave {writer.returncode}"), mend(guest), sh(zeros)
     freed = before - max(map(replica_mib, guest.holders("disk")))
     note_sign(guest, "holes", was_writing and freed > size_mib // 2, f"replicas shrank by {freed} MiB, and the cut came {'during' if was_writing else 'after'} the writes")
-    check_file(guest, "visible-survives", "large", expected := subprocess.getoutput("cksum <large"))
-    done = guest.ask("cp", "/job/large", "back")
-    guest.fact("cp", done.returncode == 0 and subprocess.getoutput("cksum <back/large") == expected, f"cp of a large file gave {done.returncode}: {done.said}")
     guest.finish()
+    guest.fact("inputs", Path("client/out/sum").read_bytes() == expected, "the large input had other bytes in the guest")
+    guest.fact("results", filecmp.cmp("large", "client/out/large", shallow=False), "the large file came back with other bytes")
 
 
 def mended(setting: Any) -> None:
     """One of ten nodes stays dead, and two more die as soon as its stripes are mended. Fresh stripes of w slabs would read 3w + 3 for each that was lost."""
-    shape = ["--cpus", "4", "--memory", "768M", "--nodes", "10", "--node-memory", "300M", "--server-cores", "2"]
-    guest = Linux(setting, nodes=10, memory="768M", cap="300M", SPANVM_WITHOUT="hub")
+    shape = ["--cpus", "4", "--memory", "768M", "--nodes", "10", "--node-memory", "200M", "--server-cores", "2"]
+    guest = Linux(setting, nodes=10, memory="768M", cap="200M", SPANVM_WITHOUT="hub")
     width = json.loads(guest.call("plan", *shape, "--json", state=False).stdout)["start"]["stripe_width"]
-    guest.begin(16)
     # A copy that is shifted by a byte is like no other page, and does not compress.
-    fill = "mount -t tmpfs -o size=90% x /mnt; head -c 10M /dev/urandom >/mnt/seed; for i in $(seq 50); do tail -c +$i /mnt/seed; done >/mnt/ballast; cksum </mnt/ballast"
-    expected = guest.ask("exec", "--", "sh", "-ec", fill).stdout
+    fill = "mount -t tmpfs -o size=90% x /mnt; head -c 10M /dev/urandom >/mnt/seed; for i in $(seq 50); do tail -c +$i /mnt/seed; done >/mnt/ballast; cksum </mnt/ballast >out/before"
+    guest.begin(16, before=fill, after="&& cksum </mnt/ballast >out/after")
     has_two = lambda: guest.see("two-losses", "two losses to be survivable", lambda now: now["state"] == "running" and now["survives"] == 2, 90)
     count = lambda name: sum(node["counts"].get(name, 0) for node in list(guest.dials.values()))
-    guest.await_whole("boot"), has_two(), rest(guest, 1, 2)
+    has_two(), rest(guest, 1, 2)
     before = count("repair_bytes_received")
     strike(guest, "kill", "failover", first := guest.victim())
     first.kill(), await_loss(guest, first), guest.await_whole("reprotect"), has_two()
@@ -84,10 +78,9 @@ def mended(setting: Any) -> None:
     strike(guest, "two die beside mended stripes", "either", *(two := guest.random.sample(others(guest, first), 2)))
     for server in two:
         server.kill()
-    rest(guest, 1, 2), mend(guest)
-    got = guest.ask("exec", "--", "sh", "-c", "cksum </mnt/ballast").stdout
-    guest.fact("two-losses", expected and got == expected, f"the ballast's sum was {expected}, and is {got}")
-    guest.finish()
+    rest(guest, 1, 2), mend(guest), guest.finish()
+    sums = [Path("client/out", name).read_text() for name in ("before", "after")]
+    guest.fact("two-losses", sums[0] == sums[1] and int(sums[0].split()[1]) > 499 * MIB, f"the ballast's sums are {sums}")
 
 
 ALL = {"bulk": bulk, "mended": mended}
