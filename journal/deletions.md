@@ -49,6 +49,21 @@ One build, e86e697a, with `SPANVM_WITHOUT`, on ten cores of a machine whose othe
 
 Chunks' memory had been counted under the scouts' in a node's overhead, since no node had both. It is now a term of its own.
 
+## What stays
+
+These are single runs of the build after those deletions. On the slow link, abyss runs on pages for its first 15 to 20 s, while its filter is sparse, so the figures are from the last 6 s of 30.
+
+| | Job | With | Without | Verdict |
+|---|---|---|---|---|
+| Owned lines | abyss on the whole genome, 1.5 ms added | 90 to 120 MIPS, from the table above | 12 to 21, with `SPANVM_LINES=never` | They stay. |
+| `deep-runahead` | The same | The same | 11 | It stays. Lines are no better than pages without it. |
+| The hub | abyss, short, on nodes of 144 MiB | 26 to 34 s | Stopped at 70 s, with 14 of about 38 billion instructions done | It stays. |
+| Compression | The same | 26 to 34 s | 26.7 s | **No figure of today's keeps it.** It was [made for](packing.md) whole genomes, which were not run. |
+| `write-predictor`, `worker-queues`, `busy-poll-window` | The same | 26 to 34 s | 26.4 s | Nor these. A gathered job does not try the first, and the last was not timed on chunks, which wait for round trips. |
+| `spare-poller` | `scaling_efficiency`, above | | No clear loss | It is at work in the main job's shape, of two vCPUs on three cores, where its absence was not timed. |
+
+The last three rows are the next to try. `dma-prefetch` and all others were not timed, and those that protect the five-second pause were left alone.
+
 ## The tests that changed
 
 | Was | Is |
