@@ -62,12 +62,14 @@ pub const OWN_ERROR: u8 = 125;
 pub static INITRAMFS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/initramfs"));
 
 /// The kernel command line that boots an image to a shell on the console.
-pub const SHELL_COMMAND_LINE: &str =
-    "earlycon=sbi console=ttyS0 root=/dev/vda rw panic=-1 bdev_allow_write_mounted=1";
+///
+/// Linux would size its tables of files for all of RAM, and deal them out to the nodes by the page. A boot would then take a round trip for
+/// each of those pages. These are the sizes for 1 GiB.
+pub const SHELL_COMMAND_LINE: &str = "earlycon=sbi console=ttyS0 root=/dev/vda rw panic=-1 bdev_allow_write_mounted=1 hashdist=0 dhash_entries=131072 ihash_entries=65536";
 /// What is added to that for a shell that has a [`Setup`].
 pub const SETUP_WORD: &str = "spanvm.setup";
 /// The kernel command line that boots an image to run a job. A damaged root file system ends the job.
-pub const JOB_COMMAND_LINE: &str = "earlycon=sbi console=ttyS0 root=/dev/vda rw rootflags=errors=panic panic=-1 bdev_allow_write_mounted=1 spanvm.job";
+pub const JOB_COMMAND_LINE: &str = "earlycon=sbi console=ttyS0 root=/dev/vda rw rootflags=errors=panic panic=-1 bdev_allow_write_mounted=1 hashdist=0 dhash_entries=131072 ihash_entries=65536 spanvm.job";
 
 /// The guest's words, made safe for one line of a terminal.
 pub fn printable(bytes: &[u8]) -> String {
