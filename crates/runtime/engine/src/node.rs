@@ -29,6 +29,8 @@ pub(crate) struct LocalNode {
     pub cx: Arc<Context>,
     pub id: NodeId,
     pub view: Arc<View>,
+    /// The smallest of the members' rooms for one epoch's undo.
+    pub least_undo_pages: usize,
     /// The epoch that the guest runs in.
     pub epoch: Epoch,
     pub clock: Clock,
@@ -74,6 +76,7 @@ impl LocalNode {
         let is_large = view.members.len() > cx.host.most_meshed();
         Self {
             id,
+            least_undo_pages: view.rooms().map(|(_, room)| room.undo_pages as usize).min().unwrap_or(0),
             epoch,
             clock: cx.clock_at(time),
             scheduler: Scheduler::new(&cx, &view, epoch, vcpus),

@@ -144,7 +144,7 @@ impl Cache {
         assert!(self.revoking.is_empty(), "no TLB is in use at a cut");
         let most = most_recent_writes(node, shards);
         self.recent_writes.age(most);
-        let has_credit = node.is_gathered_here() && node.policy.uses(Heuristic::Credit);
+        let has_credit = node.kernel_node() == Some(node.id) && node.policy.uses(Heuristic::Credit);
         let usual = if has_credit { Fate::Dormant } else { Fate::KeptIfUsed };
         let pinned: FxHashSet<_> = self.pages.pinned_pages().collect();
         let fate = |page| match page {
@@ -257,6 +257,5 @@ fn most_recent_writes(node: &LocalNode, shards: usize) -> usize {
     if !node.policy.working_set.is_link_slow() {
         return 0;
     }
-    let least_room = node.view.rooms().map(|(_, room)| room.undo_pages as usize).min().unwrap_or(0);
-    WORKING_SET_PAGES_PER_SHARD.min(least_room.div_ceil(shards))
+    WORKING_SET_PAGES_PER_SHARD.min(node.least_undo_pages.div_ceil(shards))
 }

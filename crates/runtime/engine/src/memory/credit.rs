@@ -4,6 +4,8 @@
 //!
 //! - A gathered node has no rivals, so a cut leaves its copies *dormant*: still its alone, but not to be written until their home has room.
 //!   A page of credit wakes one. With none left, the copy is given up and asked for again, like any other.
+//!   So it is with a lender's. But fills use up its homes' room, and hundreds of vCPUs would queue behind one that missed its stack inside a lock.
+//!   So each epoch first gives a lender an *allowance* with each home, which is part of the smallest room, and which nobody is asked for.
 //! - A vCPU that fills new memory in order pays a page for each [draft](super::drafts), and waits if there is none. Its node's request
 //!   follows those drafts in their lane, so credit also bounds what is in flight.
 //!
@@ -13,10 +15,9 @@
 use std::collections::BTreeSet;
 
 use rustc_hash::FxHashMap;
-use spanvm_membership::View;
 use spanvm_planted::planted;
 use spanvm_sync::Mutex;
-use spanvm_units::{NodeId, PageNumber, VcpuId};
+use spanvm_units::{Epoch, NodeId, PageNumber, VcpuId};
 
 use super::shard::OWN_MESSAGE;
 use super::{Call, Wake};
@@ -28,6 +29,7 @@ const PORTIONS_PER_EPOCH: usize = 8;
 const PORTIONS_PER_SPREAD_NODE: usize = 2;
 /// A few milliseconds of first writes.
 const MOST_PORTION_PAGES: usize = 256;
+const ALLOWANCES_PER_ROOM: usize = 4;
 
 /// A node's credit with each home, and the nodes that wait for credit from it.
 pub(super) struct Credits {
@@ -46,18 +48,27 @@ struct Credit {
     portion: usize,
     is_asked_for: bool,
     waiters: BTreeSet<VcpuId>,
+    /// The last epoch that has used its allowance, and how much.
+    allowed: (Epoch, usize),
 }
 
 impl Credits {
-    pub fn new(view: &View) -> Self {
-        let accounts = view.members.iter().map(|member| (member.id, Account::default())).collect();
+    pub fn new(node: &LocalNode) -> Self {
+        let accounts = node.view.members.iter().map(|member| (member.id, Account::default())).collect();
         Self { accounts, awaiting_cut: Mutex::default() }
     }
 
-    /// Spends a page of the credit with a copy's home, if there is any.
+    /// Spends a page of the allowance or the credit with a copy's home, if there is any.
     pub fn spend_on_copy(&self, node: &LocalNode, page: PageNumber) -> bool {
         let home = node.view.home_of(page);
-        self.spend(home, || node.send(home, Message::CreditWanted))
+        node.is_lender() && self.spend_allowance(node, home)
+            || self.spend(home, || node.send(home, Message::CreditWanted))
+    }
+
+    fn spend_allowance(&self, node: &LocalNode, home: NodeId) -> bool {
+        let (last, pages) = &mut self.accounts[&home].0.lock().allowed;
+        *pages = if std::mem::replace(last, node.epoch) == node.epoch { *pages + 1 } else { 1 };
+        *pages <= node.least_undo_pages / ALLOWANCES_PER_ROOM
     }
 
     /// Says whether credit with a home has yet to come. If so, the vCPU will be woken.

@@ -167,7 +167,7 @@ impl Memory {
                 shards,
                 undo: UndoBudget::new(node, pace),
                 extents,
-                credits: Credits::new(&node.view),
+                credits: Credits::new(node),
                 line_post: LinePost::new(node),
                 far: Far::new(node, shards),
                 wait_queues: WaitQueues::default(),
