@@ -5,7 +5,9 @@
 
 use std::collections::VecDeque;
 
-use spanvm_units::PageNumber;
+use spanvm_units::{GuestTime, PageNumber};
+
+use crate::Cpu;
 
 const NEAR_EXTENTS: i32 = 8;
 const TRAIL_EXTENTS: usize = 128;
@@ -15,6 +17,8 @@ const EXTENTS_PER_STREAM: i32 = 4;
 const MOST_MIXED_PAGES: usize = 2;
 /// A page that so many slices come back to is better held.
 const MOST_RETURNS: usize = 16;
+/// Every tick of a lent hart is a visit to its lender, which could not serve a hundred a second for each of hundreds.
+const LATEST_TICK: u64 = GuestTime::TICKS_PER_SECOND / 20;
 
 /// The numbers of the extents whose leases a node has begun to use last.
 #[derive(Default)]
@@ -38,6 +42,11 @@ impl Trail {
 /// The extents to ask for when a stream comes to one, by their distance from it.
 pub fn for_stream(is_rising: bool) -> impl Iterator<Item = i32> {
     (0..EXTENTS_PER_STREAM).map(move |distance| if is_rising { distance } else { -distance })
+}
+
+/// When a vCPU that begins to wait for credit should stop. That may take an epoch, and its other tasks run only if it ticks.
+pub fn credit_wait_ends(cpu: Cpu, now: GuestTime) -> Option<GuestTime> {
+    cpu.timer.map(|due| GuestTime(due.max(now).0.saturating_add(LATEST_TICK)))
 }
 
 /// How drafts have fared in one extent. A page that is *mixed*, and so repeats no line, is likely to be wanted back.

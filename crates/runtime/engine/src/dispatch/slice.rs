@@ -3,6 +3,7 @@
 use spanvm_coherence::TlbId;
 use spanvm_cpu::{Delegation, Exit, Hart, Lookup, Want};
 use spanvm_memory::Frame;
+use spanvm_policy::lease_ahead::credit_wait_ends;
 use spanvm_policy::{Advice, Cpu, Ending, HEADWAY_INSTRUCTIONS, Heuristic, History, Miss};
 use spanvm_profile::Count;
 use spanvm_units::{Access, GuestTime, LineNumber, PageNumber, Words};
@@ -22,6 +23,7 @@ const MOST_OWN_GRANTS: u32 = 64;
 
 pub(super) fn run(guest: &Dispatcher, slot: usize, worker: &mut Worker) -> Worked {
     let Some(mut state) = guest.vcpus.take(slot) else { return Worked::Yes };
+    state.credit_wait_ends = None;
     let exit = if state.time_slice.is_some_and(|page| !guest.vcpus.begin_time_slice(slot, page)) {
         state.park(Wait::TimeSlice);
         None
@@ -81,6 +83,9 @@ impl Slice<'_> {
             (cpu.retired.wrapping_sub(before.retired), stop.ahead.as_ref().map_or(0, |it| it.instructions));
         guest.node.count(Count::RunaheadInstructions, ahead);
         self.account(&stop, cpu, retired, retired + ahead, advice == Some(Advice::AwaitCredit));
+        if advice == Some(Advice::AwaitCredit) {
+            self.state.credit_wait_ends = credit_wait_ends(cpu, guest.node.now());
+        }
         let awaits_lease = matches!(advice, Some(Advice::AwaitLease | Advice::AwaitCredit));
         self.update_pins(exit, cpu, missed_line.is_some() || stop.ahead.is_some() || awaits_lease);
         let awaited = match (exit, missed_line) {

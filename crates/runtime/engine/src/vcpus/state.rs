@@ -36,6 +36,8 @@ pub(crate) struct VcpuState {
     pub loans: Option<Loans>,
     /// What it has run since its account was last sampled.
     pub unsampled_instructions: u64,
+    /// When it stops waiting for credit in order to take a tick, if its last slice ended for want of that.
+    pub credit_wait_ends: Option<GuestTime>,
     /// Only those waits that a checkpoint forgets. The others are part of `vcpu`.
     pub(super) parked: Option<Wait>,
     alarm: Option<GuestTime>,
@@ -126,6 +128,7 @@ impl VcpuState {
             time_slice,
             loans: node.loan_peer(id).map(|peer| Loans::new(peer, node.is_borrower())),
             unsampled_instructions: 0,
+            credit_wait_ends: None,
             parked: node.is_borrower().then_some(Wait::Hart),
             alarm,
             laps: Laps::default(),
@@ -332,6 +335,11 @@ impl VcpuState {
         if let Some(until) = self.rests_until(node).filter(|&until| until > node.now()) {
             node.set_alarm(Task::Vcpu(slot), &mut self.alarm, Some(until));
             return false;
+        }
+        match self.credit_wait_ends.filter(|_| self.parked == Some(Wait::Lines)) {
+            Some(end) if end <= node.now() => self.parked = None,
+            Some(end) => node.set_alarm(Task::Vcpu(slot), &mut self.alarm, Some(end)),
+            None => {}
         }
         let is_runnable = self.parked.is_none() && self.vcpu.poll_runnable(|| node.now());
         self.attend(node);
