@@ -59,7 +59,7 @@ pub use conflicts::Conflicts;
 pub use dirty_limit::Pressure;
 pub use dozing::Doze;
 pub use far_steering::{Course, FarSteering};
-pub use fill_steering::FillSteering;
+pub use fill_steering::{FillSteering, Scanner};
 pub use filler::Filler;
 pub use grace::RecoveryGrace;
 pub use grain::{Grain, Grains, LineUse, Upgrades};

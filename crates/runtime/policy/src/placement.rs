@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use spanvm_sync::Mutex;
 use spanvm_units::{GuestTime, NodeId, View};
 
+use crate::boot_steering::MANY_VCPUS;
 use crate::lending::KernelStalls;
 use crate::{
     Activity, Arrangement, BootSteering, Course, FarSteering, FillSteering, Fills, Heuristic, Lending, Load,
@@ -116,6 +117,13 @@ impl Placer {
         let Tallies { running, lately, .. } = &mut *self.tallies.lock();
         running.merge(sheet);
         lately.merge(sheet);
+    }
+
+    /// A vCPU's programs have read so many pages in order.
+    pub(crate) fn on_scan(&self, scanned_pages: u64) {
+        if scanned_pages > 0 && self.vcpus >= MANY_VCPUS {
+            self.on_timesheet(Tally { scanned_pages, ..Tally::default() });
+        }
     }
 
     /// A chunk has been voted on. It commits, or is lost because of what another vCPU did.

@@ -13,6 +13,7 @@ use crate::boost::Boost;
 use crate::delegation::Scores;
 use crate::dirty_limit::Dirtying;
 use crate::dozing::Doze;
+use crate::fill_steering::Scanner;
 use crate::filler::Filler;
 use crate::recent_pages::{RecentPages, RecentRequests};
 use crate::runahead::Accounts;
@@ -89,6 +90,7 @@ pub struct History {
     bounces_until: u64,
     streamed_in: Epoch,
     filler: Filler,
+    scanner: Scanner,
     write_streak: WriteStreak,
     boost: Boost,
     backoff: Backoff,
@@ -247,6 +249,7 @@ impl Policy {
         if activity.active > 0 {
             self.placer.on_activity(activity);
         }
+        self.placer.on_scan(history.scanner.take_pages());
         if let pages @ 1.. = history.filler.take_pages() {
             self.placer.on_fill(pages);
         }
@@ -553,6 +556,8 @@ impl Policy {
             if !self.has_booted() && history.is_in_high_kernel {
                 history.filler.handle_write(page);
             }
+        } else if !history.timesheet.is_in_kernel {
+            history.scanner.handle_read(page);
         }
         let is_in_stream = history.streams.handle_use(page, access);
         // Runahead may have hidden the waits that start a stream.

@@ -1,7 +1,7 @@
 //! What counts as a fill, and where the vCPUs run during one.
 
 use spanvm_policy::lease_ahead::{Drafting, Terms};
-use spanvm_policy::{Cpu, Crowd, FillSteering, Lending, Outings, Tally, WINDOW_TICKS};
+use spanvm_policy::{Cpu, Crowd, FillSteering, Lending, Outings, Scanner, Tally, WINDOW_TICKS};
 use spanvm_units::PageNumber;
 
 /// How many of some mixed pages are drafted, and how many of those on credit.
@@ -85,4 +85,23 @@ fn a_hart_that_writes_pages_in_order_is_lent_during_a_fill_although_no_clear_was
     };
     assert!(leaves([700, 701, 705], true));
     assert!(!leaves([700, 701, 705], false) && !leaves([700, 701, 40], true) && !leaves([700; 3], true));
+}
+
+#[test]
+fn a_scan_prolongs_a_fill_and_a_wide_one_takes_it_up_again_but_none_begins_one() {
+    let (steering, scanning) =
+        (&mut FillSteering::default(), Tally { filled_pages: 0, scanned_pages: 1000, ..filling(8) });
+    let wide = Tally { active: 100 * WINDOW_TICKS, ..scanning };
+    assert_eq!(windows_until(steering, wide, true), None);
+    assert_eq!(windows_until(steering, filling(8), true), Some(3));
+    assert_eq!(windows_until(steering, scanning, false), None);
+    assert_eq!(windows_until(steering, Tally { instructions: 100_000_000, ..scanning }, false), Some(15));
+    assert_eq!([scanning, wide].map(|tally| windows_until(steering, tally, true)), [None, Some(3)]);
+}
+
+#[test]
+fn only_pages_that_follow_their_neighbours_are_scanned() {
+    let mut scanner = Scanner::default();
+    [50, 51, 51, 52, 900, 7, 8].into_iter().for_each(|page| scanner.handle_read(PageNumber(page)));
+    assert_eq!([scanner.take_pages(), scanner.take_pages()], [3, 0]);
 }
