@@ -1,16 +1,20 @@
 //! Noticing a vCPU of a booting kernel that *fills* memory: it writes page after page.
 //!
-//! Spread fillers add to one global counter now and then. If each fetched its page they would all wait in one queue, so they *delegate*
-//! those writes. One that comes back to the counter at once fetches the page after all, and [keeps it](crate::PinHold) for long.
+//! Spread fillers add to one global counter now and then, and every tick tries one global lock. If each fetched such a page they would all wait in one
+//! queue, so they *delegate* their writes to contested pages. One that comes back at once fetches the page after all, and [keeps it](crate::PinHold) for long.
+//! But a fetch waits for two round trips of every other node. So among many nodes, a loop goes on delegating its one instruction.
 
 use spanvm_units::PageNumber;
+
+use crate::Cpu;
 
 /// A vCPU fills once it has written so many pages in a row.
 const PAGES_TO_START: u32 = 8;
 /// A page that is written sooner than this after a delegation is worth fetching.
 const INSTRUCTIONS_BETWEEN_COUNTS: u64 = 1000;
 /// A delegation does not wait long for its page, and a vCPU that then fetched it would keep the others waiting.
-const MOST_DELEGATIONS_IN_VAIN: u8 = 64;
+/// So many outlast a queue in which every node fetches it once.
+const MOST_DELEGATIONS_IN_VAIN: u16 = 1024;
 
 /// One vCPU's writes.
 #[derive(Default)]
@@ -19,7 +23,8 @@ pub struct Filler {
     runs: [(PageNumber, u32); 2],
     pages: u64,
     /// Its count of retired instructions at its last delegation, and how many it has made there.
-    delegated: (u64, u8),
+    delegated: (u64, u16),
+    delegated_pc: u64,
 }
 
 impl Filler {
@@ -37,21 +42,20 @@ impl Filler {
         }
     }
 
-    /// Whether it is in a long run.
-    pub fn is_filling(&self) -> bool {
-        self.runs[0].1 > PAGES_TO_START
-    }
-
-    /// It would write what may be a counter. Says whether to do that at the page's home.
-    pub fn delegates(&mut self, retired: u64) -> bool {
+    /// It would write a contested page. Says whether to do that at the page's home.
+    pub fn delegates(&mut self, Cpu { retired, pc, .. }: Cpu, has_many_nodes: bool) -> bool {
         let (last_retired, tries) = self.delegated;
         let since = retired.wrapping_sub(last_retired);
         let tries = if since == 0 { tries.saturating_add(1) } else { 1 };
-        if since == 0 && tries <= MOST_DELEGATIONS_IN_VAIN || since >= INSTRUCTIONS_BETWEEN_COUNTS {
-            self.delegated = (retired, tries);
-            return true;
+        let delegates = match since {
+            0 => tries <= MOST_DELEGATIONS_IN_VAIN,
+            1..INSTRUCTIONS_BETWEEN_COUNTS => has_many_nodes && pc == self.delegated_pc,
+            _ => true,
+        };
+        if delegates {
+            (self.delegated, self.delegated_pc) = ((retired, tries), pc);
         }
-        false
+        delegates
     }
 
     /// How many pages it has filled since the last call.

@@ -18,6 +18,7 @@ use crate::{
 const MOST_GATHERED_PER_CORE: usize = 128;
 /// A failover has no time for a long trial, and parity is made by the epoch, which a crowded node makes long.
 const MOST_PER_CORE_IN_REPAIR: u64 = 48;
+const MANY_NODES: usize = 24;
 /// A kernel that has just run its first program is still starting the system.
 const STAY_AFTER_BOOT: u64 = GuestTime::TICKS_PER_SECOND;
 
@@ -40,6 +41,7 @@ pub struct Placer {
     /// What this node offers, but for its room, which changes.
     offer: Option<Offer>,
     vcpus: u64,
+    nodes: usize,
     devices: Option<NodeId>,
     members: Vec<NodeId>,
     has_hub: bool,
@@ -106,10 +108,15 @@ impl Placer {
 
     /// Learns the members of the view that has just been entered.
     pub fn learn_hosts(&mut self, view: &View, has_hub: bool) {
-        self.has_hub = has_hub;
+        (self.has_hub, self.nodes) = (has_hub, view.members.len());
         (self.vcpus, self.devices) =
             (view.shape.vcpus.into(), Some(view.devices).filter(|_| view.members.len() > 1));
         self.members = view.members.iter().map(|member| member.id).collect();
+    }
+
+    /// Whether a page that all nodes fetch in turn takes dozens of round trips to come, and some node is late in nearly every commit.
+    pub fn has_many_nodes(&self) -> bool {
+        self.nodes >= MANY_NODES
     }
 
     /// One of this node's vCPUs hands in its timesheet.

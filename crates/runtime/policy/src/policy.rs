@@ -61,8 +61,6 @@ pub struct Policy {
     contested: RecentPages<4096>,
     /// Pages that boosted vCPUs have missed lately, here or on a node that asked this home.
     urgent: RecentPages<251>,
-    /// Contested pages that [filling](crate::filler) vCPUs have written.
-    counters: RecentPages<1021>,
     requested: RecentRequests,
     streamers: Streamers,
     runahead: Accounts,
@@ -372,7 +370,7 @@ impl Policy {
     /// How long a vCPU should keep a page that it was granted for writing.
     pub fn pin_hold(&self) -> PinHold {
         match self.uses(Heuristic::PinHold) {
-            true if self.is_filling.load(Relaxed) => PinHold::FILLING,
+            true if self.is_filling.load(Relaxed) && !self.placer.has_many_nodes() => PinHold::FILLING,
             true => PinHold::USUAL,
             false => PinHold::LEAST,
         }
@@ -425,7 +423,10 @@ impl Policy {
             self.delegation.handle_wait(page);
         }
         let may_be_counter = access == Access::Write && is_remote && self.is_filling.load(Relaxed);
-        if may_be_counter && self.is_counter(history, page, cpu) {
+        if may_be_counter
+            && self.is_contested(page)
+            && history.filler.delegates(cpu, self.placer.has_many_nodes())
+        {
             return Advice::Delegate(access);
         }
         if self.uses(Heuristic::TimeSlicing)
@@ -471,14 +472,6 @@ impl Policy {
             true => self.write_predictor.handle_load_miss(&mut history.recent_loads, page, cpu.pc),
             false => Access::Read,
         }
-    }
-
-    /// Whether a booting kernel's write to another node's page should run at its home, as one to a [counter](crate::filler).
-    fn is_counter(&self, history: &mut History, page: PageNumber, cpu: Cpu) -> bool {
-        if history.filler.is_filling() && self.is_contested(page) {
-            self.counters.add(page);
-        }
-        self.counters.has(page) && history.filler.delegates(cpu.retired)
     }
 
     /// Whether a program that misses a page should use it in a chunk. Gathered vCPUs behind a slow link keep their pages.

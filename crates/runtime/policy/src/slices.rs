@@ -101,8 +101,8 @@ impl TimerHold {
 
 impl PinHold {
     pub(crate) const USUAL: Self = Self { instructions: 1_000, misses: 8 };
-    /// For a booting kernel that is spread to [fill](crate::filler) memory.
-    pub(crate) const FILLING: Self = Self { instructions: 200_000, misses: 8 };
+    /// For a booting kernel that is spread to [fill](crate::filler) memory, where fillers fetch their counter. Among many nodes, one of them would always hold the clock's page so.
+    pub(crate) const FILLING: Self = Self { instructions: 200_000, misses: 0 };
     /// The longest loop of `lr` and `sc` that must succeed in the end: see the unprivileged specification's "Eventual Success of Store-Conditional Instructions".
     pub(crate) const LEAST: Self = Self { instructions: 16, misses: 0 };
 }

@@ -80,8 +80,17 @@ fn a_run_outlasts_writes_elsewhere_and_scattered_writes_are_no_fill() {
 #[test]
 fn a_rare_count_is_delegated_but_a_burst_and_a_hopeless_one_fetch_the_page() {
     let mut filler = Filler::default();
-    assert_eq!([10_000, 50_000, 50_200, 250_000].map(|at| filler.delegates(at)), [true, true, false, true]);
-    assert_eq!((0..1000).filter(|_| filler.delegates(900_000)).count(), 64);
+    let mut delegates = |retired| filler.delegates(Cpu { retired, ..Cpu::default() }, false);
+    assert_eq!([10_000, 50_000, 50_200, 250_000].map(&mut delegates), [true, true, false, true]);
+    assert_eq!((0..5000).filter(|_| delegates(900_000)).count(), 1024);
+}
+
+#[test]
+fn among_many_nodes_a_loop_delegates_its_count_but_no_other_write() {
+    let mut filler = Filler::default();
+    let mut delegates = |retired, pc| filler.delegates(Cpu { retired, pc, ..Cpu::default() }, true);
+    assert!((0..100).all(|lap| delegates(10_000 + 200 * lap, 8)));
+    assert!(!delegates(30_000, 16));
 }
 
 #[test]
