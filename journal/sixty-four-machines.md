@@ -43,3 +43,8 @@ The machines waited, and their links were nearly idle: the median one sent 14 MB
    [Ten machines](ten-machines.md) did not show that. A rule that gathered a crawling boot would at best return to 292 s.
 
 Keeping the lender's hot kernel pages writable through cuts would answer the first, and sending only their changed bytes the second. A gathered node behind a slow link already does the former, for 32 MiB.
+
+## The questions for ten machines
+
+A host with more nodes than cores does not gather 384 vCPUs, and its links have no limit. So these need machines: what do 64 writers of page records wait for, with 64 nodes on ten machines and the first alone on its own?
+And does a lender of 384 vCPUs that keeps its pages through cuts still form a queue, in a fill and after a loss?

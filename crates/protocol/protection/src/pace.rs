@@ -71,6 +71,8 @@ pub struct Pace {
     busy_epoch: Duration,
     /// How many pages the epoch that is being staged was allowed to change.
     staged_pages: usize,
+    /// The limit that all homes go on from, if it was part of a fill. Else zero.
+    shared_limit_pages: usize,
     hurried_until: Duration,
     hurry: u32,
     /// What a commit takes here with no load, as far as is known.
@@ -89,6 +91,7 @@ impl Pace {
             awaited_epoch: SHORTEST_AWAITED_EPOCH,
             busy_epoch: Duration::ZERO,
             staged_pages: 0,
+            shared_limit_pages: 0,
             hurried_until: Duration::ZERO,
             hurry: HURRY,
             quickest_commit: Duration::MAX,
@@ -140,6 +143,17 @@ impl Pace {
         self.busy_epoch = LONGEST_EPOCH.min(EPOCH_PER_WRITTEN_PAGE * pages.try_into().unwrap_or(u32::MAX));
     }
 
+    /// The limit, if that epoch had a use for it. Else zero.
+    pub fn limit_in_use(&self) -> usize {
+        if self.staged_pages * 2 >= self.limit_pages { self.limit_pages } else { 0 }
+    }
+
+    /// In that epoch many homes were being filled, and this was the highest limit in use. A commit takes as long for all of them, so
+    /// it cannot tell those that began late that they have less than their share.
+    pub fn handle_fill(&mut self, limit_pages: usize) {
+        self.shared_limit_pages = limit_pages;
+    }
+
     /// In that epoch, an exchange waited for the commit, or a vCPU was stalled.
     pub fn hurry(&mut self, is_link_slow: bool) {
         self.hurry = if is_link_slow { SLOW_LINK_HURRY } else { HURRY };
@@ -161,11 +175,16 @@ impl Pace {
         self.quickest_commit = self.quickest_commit.min(took);
         self.last_commit = took;
         let weighted = self.weighted_commit(now);
+        let shared = std::mem::take(&mut self.shared_limit_pages);
+        let is_in_use = self.limit_in_use().max(shared) > 0;
+        if shared > 0 {
+            self.limit_pages = shared;
+        }
         if weighted > SLOW_STAGING {
             let least =
                 if took > SLOW_STAGING { LEAST_LIMIT_PAGES } else { FIRST_LIMIT_PAGES.min(self.limit_pages) };
             self.limit_pages = (self.limit_pages / 2).max(least);
-        } else if weighted < EASY_STAGING && self.staged_pages * 2 >= self.limit_pages {
+        } else if weighted < EASY_STAGING && is_in_use {
             self.limit_pages +=
                 if weighted < SLOW_STAGING / 3 { self.limit_pages } else { self.limit_pages / 8 };
         }

@@ -122,3 +122,25 @@ fn exchange_on_a_slow_link_waits_for_short_epochs_and_quick_commits() {
     );
     assert_eq!(epoch_ms(20, Awaited::InExchange), 120);
 }
+
+/// The limits of two homes, of which the second begins to be filled when the first's commits take as long as they may.
+fn limits_in_a_fill(is_shared: bool) -> [usize; 2] {
+    let mut paces = [(); 2].map(|()| Pace::new(100 * ROOM_PAGES, Duration::ZERO));
+    for epoch in 0..100 {
+        let pages = [paces[0].limit_pages(), if epoch < 50 { 0 } else { paces[1].limit_pages() }];
+        paces.iter_mut().zip(pages).for_each(|(pace, pages)| pace.handle_cut(pages, Duration::ZERO));
+        let highest = paces[0].limit_in_use().max(paces[1].limit_in_use());
+        for (pace, own) in paces.iter_mut().zip(pages) {
+            pace.handle_fill(if is_shared { highest } else { 0 });
+            pace.handle_commit(own * PAGE_BYTES, Duration::from_millis(pages[0].max(pages[1]) as u64 / 20));
+        }
+    }
+    paces.map(|pace| pace.limit_pages())
+}
+
+#[test]
+fn home_that_begins_a_fill_late_gets_the_limit_of_the_others() {
+    let ([early, late], [first, second]) = (limits_in_a_fill(false), limits_in_a_fill(true));
+    assert!(late < early / 10, "{late} and {early}");
+    assert!(first == second && first >= early, "{first} and {second}");
+}

@@ -72,6 +72,11 @@ impl BootSteering {
         self.base.map(|base| (!self.is_filling).then_some(base))
     }
 
+    /// Whether this decides where the vCPUs run.
+    pub(crate) fn decides(&self) -> bool {
+        self.base.is_some()
+    }
+
     /// Whether the vCPUs are to be spread for a fill.
     pub fn is_filling(&self) -> bool {
         self.is_filling

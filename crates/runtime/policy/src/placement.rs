@@ -242,6 +242,12 @@ impl Placer {
         self.tallies.lock().fill.is_under_way()
     }
 
+    /// Whether they do, or a large kernel boots. Either writes one home's new memory after another's, as fast as commits allow.
+    pub fn writes_new_memory(&self) -> bool {
+        let tallies = self.tallies.lock();
+        tallies.fill.is_under_way() || tallies.boot.decides()
+    }
+
     /// What kept the vCPUs busy in that epoch.
     pub(crate) fn load(&self) -> Load {
         self.tallies.lock().load

@@ -130,6 +130,8 @@ pub struct Tally {
     pub filled_pages: u64,
     /// How many were read in order by the programs of a guest with many vCPUs.
     pub scanned_pages: u64,
+    /// The highest limit on an epoch's writes that any home had a use for.
+    pub write_limit_pages: u64,
     /// Whether some node is a hub, and is home to nothing.
     pub has_hub: bool,
     /// The best node to gather on, if any will have them.
@@ -246,6 +248,7 @@ impl Tally {
         self.voted_chunks = self.voted_chunks.saturating_add(other.voted_chunks);
         self.filled_pages = self.filled_pages.saturating_add(other.filled_pages);
         self.scanned_pages = self.scanned_pages.saturating_add(other.scanned_pages);
+        self.write_limit_pages = self.write_limit_pages.max(other.write_limit_pages);
         self.has_hub |= other.has_hub;
         self.offer = self.offer.max(other.offer);
         self.devices_offer = self.devices_offer.max(other.devices_offer);

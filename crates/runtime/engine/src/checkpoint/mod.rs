@@ -88,6 +88,8 @@ struct State {
     /// This node's parts as the cut found them, until all that was in flight to them has come.
     saving: BTreeMap<Part, Saved>,
     cut_at: Duration,
+    /// How long after that all of the epoch's pages were home, and this node had staged it.
+    steps_took: [Duration; 2],
     /// When the last committed epoch was cut.
     committed_at: Duration,
     /// The guest's time once every node had cut the epoch that is being staged.
@@ -143,6 +145,7 @@ impl Checkpoints {
             sent_buffers: SentBuffers::default(),
             saving,
             cut_at: now,
+            steps_took: Default::default(),
             committed_at: now,
             read_pages,
             is_whole,
@@ -247,6 +250,11 @@ impl Checkpoints {
         state.pace.limit_pages()
     }
 
+    /// See [`Pace::limit_in_use`].
+    pub fn limit_in_use(&mut self) -> usize {
+        self.0.get_mut().pace.limit_in_use()
+    }
+
     /// Adds what was in flight at the cut to the checkpoint of the part that it is for.
     pub fn amend(&self, work: InFlight) -> Result<(), Refused> {
         let mut state = self.0.lock();
@@ -313,6 +321,7 @@ impl Checkpoints {
         tracing::debug!(
             lasted = ?state.cut_at - state.committed_at,
             ?took,
+            home_and_staged = ?state.steps_took,
             limit_pages = state.pace.limit_pages(),
             read_pages,
             window = state.read_window.pages(),
@@ -331,6 +340,7 @@ impl State {
     fn take_step(&mut self, node: &LocalNode, step: Step, out: &mut Vec<Effect>) {
         match step {
             Step::StagePages => {
+                self.steps_took[0] = node.host_time().saturating_sub(self.cut_at);
                 (0..self.shards).for_each(|shard| node.enqueue(Task::Stage(shard), Rank::Pinning))
             }
             Step::SendCheckpoint => {
@@ -341,8 +351,13 @@ impl State {
                 node.policy.on_tally(&tally);
                 self.repair.handle_count(tally.pages_to_repair, node.host_time());
                 self.pace.handle_busiest_writer(tally.written_pages);
-                // Each cut has a fill's lender send all of the kernel's busy pages home, so shorter epochs would only stall it more.
-                let may_cure_stall = !node.policy.placer.has_fill() || node.policy.grace.is_failovers();
+                let writes_new_memory = node.policy.placer.writes_new_memory();
+                if writes_new_memory {
+                    self.pace.handle_fill(tally.write_limit_pages.try_into().unwrap_or(0));
+                }
+                // Each cut has a fill's lender send all of the kernel's busy pages home, and a boot's own writes are what it waits for.
+                // So shorter epochs would only stall those more.
+                let may_cure_stall = !writes_new_memory || node.policy.grace.is_failovers();
                 if (tally.has_exchange || tally.has_stall() && may_cure_stall)
                     && node.policy.uses(Heuristic::Hurry)
                 {
@@ -359,7 +374,7 @@ impl State {
                     return node.refuse(node.id, &Refused::NotSavedOnce(part));
                 }
                 let whole = whole && node.cx.redo.as_ref().is_none_or(|log| log.with(|log| log.is_whole()));
-                self.is_whole = whole;
+                (self.is_whole, self.steps_took[1]) = (whole, node.host_time().saturating_sub(self.cut_at));
                 let staged = Staged { whole, quiesced: self.is_quiesced };
                 *node.cx.report.lock() = Some((node.view.id, epoch, staged));
                 node.cx.alarm.ring_now();

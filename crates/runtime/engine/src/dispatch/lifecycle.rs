@@ -345,7 +345,7 @@ impl Dispatcher {
         let written_lines = self.memory(|memory| memory.write_back_lines());
         self.memory.end_delegations(&self.node);
         let has_exchange = self.devices.as_ref().is_some_and(Devices::exchange_waits);
-        let (parts, report, is_moving) =
+        let (parts, mut report, is_moving) =
             (self.save_parts(), self.close_report(written_lines, has_exchange), self.node.is_move_due());
         self.ask_for_sync(self.node.epoch);
         if is_moving {
@@ -353,6 +353,7 @@ impl Dispatcher {
         }
         let (written_pages, is_quiesced) = (self.memory.end_epoch(), self.is_quiescing());
         let write_limit_pages = self.checkpoints.cut(&self.node, parts, written_pages, is_quiesced);
+        report.tally.write_limit_pages = self.checkpoints.limit_in_use() as u64;
 
         self.node.epoch = self.node.epoch.next();
         self.node.policy.grains.renting.on_cut(self.node.cx.host.now());
