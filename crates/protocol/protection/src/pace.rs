@@ -32,6 +32,8 @@ const SLOW_STAGING: Duration = Duration::from_millis(500);
 /// Up to this, a limit that is used still creeps up. Or else a few commits that were slow for another reason, as in
 /// a rebuild, would hold it down for good.
 const EASY_STAGING: Duration = Duration::from_millis(350);
+/// With twice as long, a lender of hundreds is so busy that its vCPUs queue for seconds at the kernel's locks.
+const PATIENT_PERCENT: u32 = 150;
 const HURRY: u32 = 4;
 /// There the misses between two commits take long too, and all the longer while the links are full.
 const SLOW_LINK_HURRY: u32 = 8;
@@ -73,6 +75,7 @@ pub struct Pace {
     staged_pages: usize,
     /// The limit that all homes go on from, if it was part of a fill. Else zero.
     shared_limit_pages: usize,
+    is_patient: bool,
     hurried_until: Duration,
     hurry: u32,
     /// What a commit takes here with no load, as far as is known.
@@ -92,6 +95,7 @@ impl Pace {
             busy_epoch: Duration::ZERO,
             staged_pages: 0,
             shared_limit_pages: 0,
+            is_patient: false,
             hurried_until: Duration::ZERO,
             hurry: HURRY,
             quickest_commit: Duration::MAX,
@@ -154,6 +158,11 @@ impl Pace {
         self.shared_limit_pages = limit_pages;
     }
 
+    /// That fill has so many homes that one is late in nearly every commit, whatever the load. So this one may take longer.
+    pub fn be_patient(&mut self) {
+        self.is_patient = true;
+    }
+
     /// In that epoch, an exchange waited for the commit, or a vCPU was stalled.
     pub fn hurry(&mut self, is_link_slow: bool) {
         self.hurry = if is_link_slow { SLOW_LINK_HURRY } else { HURRY };
@@ -174,7 +183,8 @@ impl Pace {
             (took * AWAITED_EPOCH_COMMITS).clamp(SHORTEST_AWAITED_EPOCH, LONGEST_AWAITED_EPOCH);
         self.quickest_commit = self.quickest_commit.min(took);
         self.last_commit = took;
-        let weighted = self.weighted_commit(now);
+        let percent = if std::mem::take(&mut self.is_patient) { PATIENT_PERCENT } else { 100 };
+        let weighted = self.weighted_commit(now) * 100 / percent;
         let shared = std::mem::take(&mut self.shared_limit_pages);
         let is_in_use = self.limit_in_use().max(shared) > 0;
         if shared > 0 {

@@ -144,3 +144,21 @@ fn home_that_begins_a_fill_late_gets_the_limit_of_the_others() {
     assert!(late < early / 10, "{late} and {early}");
     assert!(first == second && first >= early, "{first} and {second}");
 }
+
+#[test]
+fn patient_fill_grows_although_some_node_is_late_in_every_commit() {
+    let settled_limit = |is_patient| {
+        let mut pace = Pace::new(100 * ROOM_PAGES, Duration::ZERO);
+        for _ in 0..100 {
+            let pages = pace.limit_pages();
+            pace.handle_cut(pages, Duration::ZERO);
+            if is_patient {
+                pace.be_patient();
+            }
+            pace.handle_commit(pages * PAGE_BYTES, Duration::from_millis(400 + pages as u64 / 20));
+        }
+        pace.limit_pages()
+    };
+    assert!(settled_limit(false) < ROOM_PAGES);
+    assert!((2500..7000).contains(&settled_limit(true)));
+}

@@ -355,6 +355,10 @@ impl State {
                 if writes_new_memory {
                     self.pace.handle_fill(tally.write_limit_pages.try_into().unwrap_or(0));
                 }
+                // A repair reads only while commits are quick.
+                if writes_new_memory && node.policy.placer.has_many_nodes() && !tally.is_repairing {
+                    self.pace.be_patient();
+                }
                 // Each cut has a fill's lender send all of the kernel's busy pages home, and a boot's own writes are what it waits for.
                 // So shorter epochs would only stall those more.
                 let may_cure_stall = !writes_new_memory || node.policy.grace.is_failovers();
