@@ -48,3 +48,5 @@ Keeping the lender's hot kernel pages writable through cuts would answer the fir
 
 A host with more nodes than cores does not gather 384 vCPUs, and its links have no limit. So these need machines: what do 64 writers of page records wait for, with 64 nodes on ten machines and the first alone on its own?
 And does a lender of 384 vCPUs that keeps its pages through cuts still form a queue, in a fill and after a loss?
+
+With those causes gone on ten machines, what is left for 64 is whether the boot holds with a machine for each node, what a commit waits for when 64 homes are filled at once, and whether two losses are then short. A fill of 200 GiB answers that.
