@@ -360,8 +360,9 @@ impl State {
                     self.pace.be_patient();
                 }
                 // Each cut has a fill's lender send all of the kernel's busy pages home, and a boot's own writes are what it waits for.
-                // So shorter epochs would only stall those more.
-                let may_cure_stall = !writes_new_memory || node.policy.grace.is_failovers();
+                // So shorter epochs would only stall those more. But held output waits for a repair, which long commits slow down.
+                let may_cure_stall =
+                    !writes_new_memory || tally.is_repair_awaited || node.policy.grace.is_failovers();
                 if (tally.has_exchange || tally.has_stall() && may_cure_stall)
                     && node.policy.uses(Heuristic::Hurry)
                 {
