@@ -70,3 +70,21 @@ On [ten machines](ten-machines.md), 64 vCPUs and 200 GiB took 35.7 s. 64 machine
 - While the vCPUs are spread, Linux's clock runs at about a third of its speed. Its watchdog would complain at a fifth, if that lasted for 20 s.
 - Records travel to parities whole. They repeat every 56 bytes but for two pointers, so a delta of differences would be some tens of bytes.
 - [Fills of programs](extents.md) are steered by a rule of their own, which counts drafts. The two could share their count.
+
+## 64 writers
+
+[On 64 machines](sixty-four-machines.md) this boot took 382 s, which was slower than the gathered one had been. A host with more nodes than cores does not gather 384 vCPUs, so the causes were found with 64 nodes on ten machines.
+The first had its machine to itself, and round trips took 2 to 4 ms. Each figure is one run, with 384 vCPUs and 1,440 GiB unless it says otherwise.
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| Linux deals its table of names out to the nodes by the page, so clearing it was a miss for each. | `hashdist=0` | 24 s, with 288 GiB on one machine | none that shows |
+| Then each page of that table was missed at its first use. | The tables have the sizes for 1 GiB. A guest with ten million cached files has chains of 80. | 25 s | not seen again |
+| A vCPU that waits for new pages counted as stalled, so epochs were hurried down to 128 pages a home. That capped a stream at 3,500 pages a second, and each new home began again at 512. | A large boot is not hurried, and all homes share one limit. | 72 s until the records began | 24 s |
+| A fetched page stayed pinned through eight more misses, some of which waited for an epoch. Idle CPUs queued for the balancer's lock, for up to 1.8 s a turn. | Any write to a contested page is delegated, and the long pin ends at a miss. | 25 MIPS, stopped after 40 s | 150 MIPS, and 88 s for the records |
+| **Linux frees a block as 64 huge pages, and each adds to the counter.** So every block was a burst, which fetched the page. Others' first additions were then delegated in vain, 40 times each. | Among 24 nodes or more, a loop delegates all of them. | 88 s | 56 s, and **98 s for the whole boot,** with two lockups |
+| On 64 machines Linux's clock ran at a quarter of its speed. Its watchdog complained after 21 s, and the reports' own lock then took 50 s. We believe that readers' long pins held up the first CPU's ticks. | Pins are the usual ones among so many nodes. | 151 s, with 604 reports | see [64 machines](sixty-four-machines.md) |
+
+**Wrong guesses.** That a block adds to the counter once: an earlier reading had missed `split_large_buddy`. That the page was fetched because a delegation could not begin without its code in the TLB: a trace showed no such case, and the retry was never committed.
+
+**Left.** The records take 11,500 round trips on each node, one after another, and nearly all of them for that counter. Only a change of Linux would remove them.
