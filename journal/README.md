@@ -77,6 +77,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [lone-tables](lone-tables.md) | What each of idba's slow stretches waits for, a lone thread's buffer and rehash, and what a node holds beyond its cap. |
 | [trials-in-one-run](trials-in-one-run.md) | Two whole runs of idba, and eight settings that took turns within one. |
 | [heaps-and-turns](heaps-and-turns.md) | abyss's private heaps, its reader's turns, and tables that are dear to one node. |
+| [one-busy-home](one-busy-home.md) | abyss loads a filter that has one home: longer turns, cheaper votes, and more workers that answer. |
 | [steering-by-trace](steering-by-trace.md) | Short gatherings for a vCPU that is behind, and whole pages for a lone thread with room. |
 | [progress-in-chunks](progress-in-chunks.md), [loops-of-calls](loops-of-calls.md), [quiet-regions](quiet-regions.md) | Chunks that keep failing, loops of system calls, and copies of tables that are only read. |
 | [links](links.md) | Learned links, scans of arrays, and long passes. |
