@@ -39,3 +39,30 @@ A lighter guest waited 2.0 to 3.1 s with either build. One run after the change 
 ## How it is checked
 
 `power/lapse-takes-back-no-exec` and `power/suspends-beside-bad-disks` fail on the earlier build. The simulator suspends beside bad disks, and catches the planted `unnoted-lapse` and `spared-on-its-own-word`.
+600 seeds each of `power-and-lapses` and `power-and-bad-logs` pass.
+
+`tests/promises/check durable durable-always` then ran against 805c5cb8, on the new seeds 720005 to 720008, 720011 and 720012. Four clusters of five nodes shared four cores, beside other work.
+
+| Under load | In a new node's sweep | In a repair | Again in the replay | One by one | A folder gone | The disks first | Three of five |
+|---|---|---|---|---|---|---|---|
+| 37 | 39 | 36 | 37 | 34 | 35 | 16 | 16 |
+
+That is 250 faults, and 271 cuts of all nodes. Nothing of 5,087 lines of output, 29,299 of input and 2,808 records on disk was lost or repeated.
+**P20 was broken once,** so the check exits with 1: in `durable-720007`, a stream stood still for 5.1 s after a cut with a folder gone. The cause was not looked for.
+Builds just before that one met 188 more faults, also with nothing lost, and one stream waited 5.4 s after a single node's loss. [Guests without logs](nineteenth-check.md#the-five-seconds) have such waits too.
+
+## Which aims hold
+
+| Aim | |
+|---|---|
+| `auto` keeps logs where there is room, and local nodes only with `always`. A run's start, `status` and `plan` say so. | Holds. |
+| `auto` becomes the default. | **No:** it stays `never`, for [these reasons](lapsing-logs.md#why-the-default-stays-off). |
+| A waiting client resumes the guest. One folder may be missing, folders may move, and old logs are refused. | Holds, but no folder may be missing during a repair or beside a log that is behind. |
+| A guest that has lost more nodes than its parities cover comes back. | Holds. |
+| A slow disk slows writers. A bad one costs its log, and holds output for under 5 s. A failed sync is never believed. | Holds for one disk, and with `auto` for more. With `always`, two hold output. So do all but one, for a command with no state folder. |
+| Suspending is a sync and a stop. Snapshots of formats 1 to 3 resume. | Holds, unless two disks stay bad. Beside a disk that still hangs, only the simulator has suspended a guest. |
+| `durable_cost` is at most 1.15. | **Not shown.** Single pairs gave 0.89, 1.04, 1.66 and [1.08](where-the-time-goes.md), all on earlier builds. |
+| A fill and a replay get half of the disk's speed. | [Earlier builds](lapsing-logs.md#speed) filled at all of its speed, or at 39 to 44% when cores were short, and replayed whole pages at or above it. Random words [replay at a sixth](redo-log-on-nodes.md#speed). |
+| 200 cuts lose and repeat nothing. | Holds, as above. |
+| An assembly meets three cuts. | Holds: `idba_ud` on 200 kb gave 99.99% of the genome's 31-mers, and no others. |
+| Output that goes by the commit is caught. | Holds: `durable-shown` caught `unsynced-output` on seed 720009. |
