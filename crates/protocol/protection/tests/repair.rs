@@ -376,6 +376,40 @@ fn bugs_in_mending_are_caught() {
     }
 }
 
+/// See journal/bugs/lone-slab-keeps-its-coefficient.md.
+#[test]
+fn only_slab_of_a_stripe_with_gaps_comes_back_from_its_second_parity() {
+    for (medium, gaps) in
+        [Medium::Ram, Medium::Disk].into_iter().flat_map(|it| [0, 1, 7].map(|gaps| (it, gaps)))
+    {
+        let mut cluster = Cluster::before_first_view(1, medium, 1, SLAB_PAGES, 1024).unwrap();
+        let (slab, home) = (SlabId(0), cluster.view.homes[0]);
+        let others = Vec::from_iter(cluster.nodes.keys().copied().filter(|&node| node != home));
+        let (holder, heir) = (others[0], others[1]);
+        let stripe = Stripe {
+            gaps,
+            id: StripeId(0),
+            slabs: vec![slab],
+            holder,
+            second_holder: Some(heir),
+            seeded: true,
+        };
+        let from = stripe.parities().last().unwrap();
+        cluster.view.stripes = vec![stripe];
+        cluster.enter_view();
+        (0..3000).for_each(|_| cluster.step(true));
+        let (resume, mut view) = (cluster.resume(), cluster.view.successor(true));
+        (view.homes[0], view.stripes, view.inheritances) =
+            (heir, Vec::new(), vec![Inheritance { slab, from }]);
+        cluster.nodes.remove(&holder);
+        cluster.leave_view(home);
+        cluster.view = View { resume: Some(resume), ..view };
+        cluster.enter_view();
+        let contents = Vec::from_iter((0..SLAB_PAGES).map(|page| cluster.checked_content(PageNumber(page))));
+        assert!(contents.iter().any(|content| *content != [0; PAGE_BYTES]));
+    }
+}
+
 #[test]
 fn repair_needs_no_commit_and_reads_just_what_it_said_was_left() {
     let mut cluster = Cluster::new(1, Medium::Ram);

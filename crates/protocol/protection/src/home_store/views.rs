@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use spanvm_units::{Code, Epoch, Inheritance, Parity, SlabId, Stripe, StripeId, View};
 
 use super::{Action, HomeStore, Rebuild};
+use crate::code::Factor;
 use crate::repair::{BaseCopy, Phase, Source, Sum, Term};
 use crate::sinks::{Sinks, Standing};
 
@@ -40,7 +41,7 @@ impl HomeStore {
             let sum = before.remove(&from.stripe).expect("a slab's new home holds its parity");
             let sum = sum.into_rebuild(from, slab);
             if !lost.contains(&slab) {
-                self.store.slabs.insert(slab, sum.into_slab(&self.pool));
+                self.store.slabs.insert(slab, sum.into_slab(Factor::of(from, slab), &self.pool));
                 continue;
             }
             let if_lost = if from.code == Code::Weighted { Phase::SolvePair } else { Phase::FinishPair };

@@ -132,10 +132,17 @@ impl Sum {
         }
     }
 
-    /// A mirror is its slab.
-    pub fn into_slab(mut self, pool: &Pool) -> Column {
+    /// A mirror is its slab, times a coefficient if it is the second parity of a stripe with a gap.
+    pub fn into_slab(mut self, coefficient: Factor, pool: &Pool) -> Column {
         if let Some(logged) = &mut self.logged {
             (0..logged.end()).for_each(|row| logged.load(row, &mut self.column, pool));
+        }
+        if coefficient != Factor::ONE {
+            let (inverse, mut from) = (coefficient.inverse(), 0);
+            while let Some(row) = self.column.next_from(from) {
+                inverse.scale(self.column.touch(row, pool));
+                from = row + 1;
+            }
         }
         self.column
     }
