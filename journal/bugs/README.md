@@ -436,6 +436,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [parallel-runs-swallow-the-list](parallel-runs-swallow-the-list.md) | Runs side by side swallow the list of a `while read` loop | mended |
 | [parity-given-up-beside-a-loss](parity-given-up-beside-a-loss.md) | A second parity is given up between a loss and its failover | mended |
 | [lone-slab-keeps-its-coefficient](lone-slab-keeps-its-coefficient.md) | A slab that came back from its second parity alone had wrong bytes | mended |
+| [view-is-saved-twice-at-once](view-is-saved-twice-at-once.md) | A view that came as the guest ended made the client exit with 125 | mended |
 | [parity-never-leaves-a-dead-disk](parity-never-leaves-a-dead-disk.md) | The second parity never leaves a dead disk | mended |
 | [pinned-snapshot-needs-its-cores](pinned-snapshot-needs-its-cores.md) | A pinned guest cannot be resumed on fewer cores | mended |
 | [prompt-attach-takes-a-cut-pipe](prompt-attach-takes-a-cut-pipe.md) | An `attach` that comes at once takes a dying pipe for ended | mended |

@@ -8,6 +8,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{env, io};
 
+use parking_lot::Mutex;
 use spanvm_control::folder::{self, NodeFolder};
 use spanvm_control::{Roster, key_file};
 use spanvm_disk::RunId;
@@ -228,7 +229,9 @@ impl StateFolder {
     }
 
     pub(crate) fn save_roster(&self, roster: &Roster) -> Result<(), Error> {
-        let path = self.path.join("view.json");
+        // The follower and the driver both save a view that comes as the guest ends, and the file has one draft.
+        static SAVING: Mutex<()> = Mutex::new(());
+        let (path, _turn) = (self.path.join("view.json"), SAVING.lock());
         folder::save_json_durably(&path, roster).map_err(Error::file("write", &path))
     }
 
@@ -407,4 +410,20 @@ pub(crate) fn temporary_homes() -> impl Iterator<Item = PathBuf> {
     let is_anothers = |path: &PathBuf| fs::symlink_metadata(path).is_ok_and(|folder| folder.uid() != user);
     let fallback = Some(env::temp_dir().join(format!("spanvm-{user}"))).filter(|path| !is_anothers(path));
     state_home().map(|home| home.join("spanvm")).into_iter().chain(fallback)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_threads_may_save_a_view_at_once() {
+        let folder = tempfile::tempdir().unwrap();
+        let state = StateFolder::new(folder.path().into());
+        let save = || (0..50).for_each(|_| state.save_roster(&Roster::default()).unwrap());
+        std::thread::scope(|scope| {
+            scope.spawn(save);
+            save();
+        });
+    }
 }
