@@ -42,3 +42,9 @@ It failed one CI with a median of 6 s, and one run in ten on a busy machine. The
 
 The first `exec`, which comes before the verdict, still took up to 8.7 s. The test of the first fix is `no_vcpu_is_preferred_once_that_has_not_paid`.
 A `cp` of a large file can now take most of one vCPU from the job.
+
+## It still fails now and then
+
+At 726817eb, on six cores of a busy machine, one run of the test in six failed, with a median of 5.7 s. The others' medians were 0.5 to 3.1 s. **The cause was not found.**
+A like script gave medians of 1.1 to 1.7 s in three runs. In turn with those, a build from before 4906157e, which also lacked load control, gave 2.0 and 1.5 s, and then three commands of 5.0 to 8.7 s.
+In all six the vCPUs were sometimes spread and sometimes gathered. No build with load control was compared.
