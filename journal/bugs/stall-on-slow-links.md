@@ -65,7 +65,7 @@ In a whole run of the tests at 07cf3845, vCPU 0 stood still for 6.1 s after a po
 | The window grows only after four steady commits | 5.1, 3.3 |
 | And the small buffer | 3.2, 3.8 |
 
-Those are seeds 658588 and 11, with four to seven losses in a run. All but the first run and the last row had the log, which costs some time.
+Those are seeds 658588 and 11, with four to seven losses in a run. All but the first run and the last row had the log, which costs some time. On new seeds the script then had 3.2 and 3.1 s, and `spare-parity-on-slow-links` 3.0 and 2.8.
 
 **Wrong guesses.** We suspected the lines that a stalled vCPU [now gets behind slow links](../slow-tables.md), and then that renting ends compression. Lines do begin when the cache shrinks, but the kernel's pages were lost without them too.
 And a window that grew after any quick commit took the queue of a view's first prefetch for the link's own delay, and went up to 1,024 pages.
