@@ -71,7 +71,7 @@ def mended(setting: Any) -> None:
     count = lambda name: sum(node["counts"].get(name, 0) for node in list(guest.dials.values()))
     has_two(), rest(guest, 1, 2)
     before = count("repair_bytes_received")
-    strike(guest, "kill", "failover", first := guest.victim())
+    strike(guest, "kill", "failover", first := guest.random.choice([server for server in guest.servers if server not in guest.holders("disk")]))
     first.kill(), await_loss(guest, first), guest.await_whole("reprotect"), has_two()
     reads = (count("repair_bytes_received") - before) / max(count("rebuilt_pages") * 4096, 1)
     note_sign(guest, "mended stripes", 0 < reads < 2 * width + 2, f"{reads:.1f} bytes were read for each that was rebuilt, in stripes of {width}")
