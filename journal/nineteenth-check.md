@@ -76,7 +76,7 @@ The rules for `--reach` found a repeated call and a wrong answer that were plant
 
 ## What was added to the check afterwards
 
-Each ran once, on four cores, and broke nothing.
+`disks` ran once, `bulk` twice and `mended` three times, on four cores, and they broke nothing.
 
 | | How | Seen |
 |---|---|---|
@@ -84,6 +84,8 @@ Each ran once, on four cores, and broke nothing.
 | `bulk`: direct input | The guest has slots for asynchronous writes only once an input has gone that way. | 32 slots, and the cut came after 40 of 160 MiB. |
 | `bulk`: holes | Replicas shrink as zeros are written. | By 128 MiB, with the cut among the writes. |
 | `mended` | The bytes that a repair reads for each that it rebuilds, against 2*w* + 2. | 10.5 with stripes of 8. Beside a hub, with stripes of 7, it was 18.5, and the check said that it had missed its case. |
+
+When the first node was lost, which also had all vCPUs, that figure was 34. It is not known whether its stripes were made anew. `mended` now loses a node with no replica first, which gave 10.4.
 
 Reading those files by `exec` and `cp` beside the load, with five nodes on two cores, took over a minute for 160 MiB. So the job itself sums them, before and after the load.
 
