@@ -55,6 +55,8 @@ ended, which a state folder of any age must be able to read again. A first draft
 
 A file that is open to all, straight in `/tmp`, was named by the user, as such a folder was. Those and all work must fit, or the disk is kept. So 10 MB in `/tmp/contigs.fa` no longer pass for scratch beside a result of 2 MB.
 
+Its cost is below the noise. On five local nodes and four cores, a job that left 8 MB in `/tmp` took 1.7, 2.2 and 2.1 s, and in turn with those, one that removed them took 2.2, 1.9 and 2.2.
+
 **What is left.** Private files and those in a scratch folder, such as `$TMPDIR` or `tmp/`, are lost beyond 8 MiB in all, if they are under 1,000 times the results. A tmpfs that the job mounts itself is not counted.
 A state folder that is rolled back while the archive arrives gets one with a hole.
 
