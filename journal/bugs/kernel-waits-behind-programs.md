@@ -48,3 +48,17 @@ A `cp` of a large file can now take most of one vCPU from the job.
 At 726817eb, on six cores of a busy machine, one run of the test in six failed, with a median of 5.7 s. The others' medians were 0.5 to 3.1 s. **The cause was not found.**
 A like script gave medians of 1.1 to 1.7 s in three runs. In turn with those, a build from before 4906157e, which also lacked load control, gave 2.0 and 1.5 s, and then three commands of 5.0 to 8.7 s.
 In all six the vCPUs were sometimes spread and sometimes gathered. No build with load control was compared.
+
+## And once in ten again, with owned lines
+
+A trace of the tallies showed that the slow runs were those in which the gathered node rented. Stalled vCPUs then took pages, which recalled the others' lines, and the others ran five instructions ahead for each real one.
+
+| Eight runs side by side, on four cores each | Runs | The medians of seven, s | The longest command, s |
+|---|---|---|---|
+| Before the deletions, with load control | 8 | 0.6 to **6.4** | 13.2 |
+| After them | 16 | 0.6 to 3.0 | 7.4 |
+| Stalled vCPUs get lines too | 8 | 0.5 to over **8** | 21.9 |
+| The kernel gets only pages | 8 | 0.5 to 3.4 | 6.0 |
+| **All take pages while one is stalled,** on a quick link | 16 | 0.5 to 1.3 | 2.5 |
+
+The last was chosen. Its test is `on_a_quick_link_gathered_vcpus_all_take_pages_while_one_is_stalled`.

@@ -72,6 +72,8 @@ pub struct Policy {
     is_filling: AtomicBool,
     /// Whether programs use a table that [outgrows](Tally::outgrows_one_node) every node.
     is_outgrown: AtomicBool,
+    /// Whether the vCPUs are gathered, and one was stalled in the last epoch.
+    has_gathered_stall: AtomicBool,
     devices_share: Mutex<WriteShare>,
 }
 
@@ -207,6 +209,7 @@ impl Policy {
     pub fn on_tally(&self, tally: &Tally) {
         self.dirty_limit.store(Dirtying::share_pages(tally).unwrap_or(0), Relaxed);
         self.has_booted.fetch_or(tally.has_booted, Relaxed);
+        self.has_gathered_stall.store(tally.has_stall() && self.grains.is_gathered, Relaxed);
         self.is_filling.store(self.placer.is_filling(), Relaxed);
         self.grains.has_programs.store(tally.has_booted, Relaxed);
         // A large node needs many seconds of misses to see that, so it stands while the table is in use.
@@ -444,8 +447,13 @@ impl Policy {
 
     /// Behind a slow link a line takes as long as its page. So gathered vCPUs fetch pages there, unless they run a program whose
     /// table the cache could never hold. Only lines can be fetched by the hundred.
+    ///
+    /// On a quick link all fetch pages while one is stalled. Its pages would recall the others' lines, and their passes would keep it from a core.
     fn has_lines(&self, cpu: Cpu) -> bool {
-        !self.working_set.is_link_slow() || cpu.is_user && self.is_outgrown.load(Relaxed)
+        match self.working_set.is_link_slow() {
+            true => cpu.is_user && self.is_outgrown.load(Relaxed),
+            false => !(self.has_gathered_stall.load(Relaxed) && self.grains.may_use_chunks()),
+        }
     }
 
     /// A program lacks a page of data, in a chunk or not.

@@ -104,3 +104,22 @@ fn behind_a_slow_link_only_a_program_whose_table_outgrows_the_node_gets_lines() 
     assert_eq!(lines_behind_a_slow_link(6 * CACHE_PAGES), [false, false]);
     assert_eq!(lines_behind_a_slow_link(12 * CACHE_PAGES), [true, false]);
 }
+
+#[test]
+fn on_a_quick_link_gathered_vcpus_all_take_pages_while_one_is_stalled() {
+    let mut policy = Policy::default();
+    policy.grains = Grains::new(LineUse::Chunks, 1 << 22, 1 << 16, CACHE_PAGES as usize);
+    let gathered = Arrangement { gathered_on: Some(NodeId(1)), ..Arrangement::default() };
+    policy.on_move(Duration::ZERO, false, &gathered);
+    policy.grains.renting.join();
+    let gets_line = |longest_stall| {
+        policy.on_tally(&Tally { has_booted: true, longest_stall, ..Tally::default() });
+        let (page, now) = (PageNumber(7), GuestTime(0));
+        let (line, cpu) = (Some((page.line_at(64), Words(1))), Cpu { is_user: true, ..Cpu::default() });
+        let miss = Miss { page, access: Access::Write, is_load: false, line, cpu };
+        let situation =
+            Situation { epoch: Epoch(1), now, vcpus: 20, is_gathered: true, write_limit_pages: None };
+        matches!(policy.on_miss(&mut History::default(), miss, true, situation), Advice::FetchLine(..))
+    };
+    assert_eq!([0, GuestTime::TICKS_PER_SECOND, 0].map(gets_line), [true, false, true]);
+}
