@@ -50,3 +50,5 @@ A host with more nodes than cores does not gather 384 vCPUs, and its links have 
 And does a lender of 384 vCPUs that keeps its pages through cuts still form a queue, in a fill and after a loss?
 
 With those causes gone on ten machines, what is left for 64 is whether the boot holds with a machine for each node, what a commit waits for when 64 homes are filled at once, and whether two losses are then short. A fill of 200 GiB answers that.
+
+That left the full size: does 1.3 TB get written through two losses, with every word right? No smaller cluster holds it.
