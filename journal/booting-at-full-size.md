@@ -83,7 +83,7 @@ The first had its machine to itself, and round trips took 2 to 4 ms. Each figure
 | A vCPU that waits for new pages counted as stalled, so epochs were hurried down to 128 pages a home. That capped a stream at 3,500 pages a second, and each new home began again at 512. | A large boot is not hurried, and all homes share one limit. | 72 s until the records began | 24 s |
 | A fetched page stayed pinned through eight more misses, some of which waited for an epoch. Idle CPUs queued for the balancer's lock, for up to 1.8 s a turn. | Any write to a contested page is delegated, and the long pin ends at a miss. | 25 MIPS, stopped after 40 s | 150 MIPS, and 88 s for the records |
 | **Linux frees a block as 64 huge pages, and each adds to the counter.** So every block was a burst, which fetched the page. Others' first additions were then delegated in vain, 40 times each. | Among 24 nodes or more, a loop delegates all of them. | 88 s | 56 s, and **98 s for the whole boot,** with two lockups |
-| On 64 machines Linux's clock ran at a quarter of its speed. Its watchdog complained after 21 s, and the reports' own lock then took 50 s. We believe that readers' long pins held up the first CPU's ticks. | Pins are the usual ones among so many nodes. | 151 s, with 604 reports | see [64 machines](sixty-four-machines.md) |
+| On 64 machines Linux's clock ran at a quarter of its speed. Its watchdog complained after 21 s, and the reports' own lock then took 50 s. We believe that readers' long pins held up the first CPU's ticks. | Pins are the usual ones among so many nodes. | 151 s, with 604 reports | **306 s, with 1,020,** on [other machines](sixty-four-machines.md), of which the first was slow. So this is no cure, and may be no gain. |
 
 **Wrong guesses.** That a block adds to the counter once: an earlier reading had missed `split_large_buddy`. That the page was fetched because a delegation could not begin without its code in the TLB: a trace showed no such case, and the retry was never committed.
 

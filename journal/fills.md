@@ -75,8 +75,8 @@ The hosts took up to 24% of the machines' time, and the rate on ten swings betwe
 | A cut took back every page that an epoch had not written. A vCPU that had queued for an epoch then missed its own stack inside the lock, which kept the queue as long. | A lender's copies go [dormant](credit.md), and wake on an allowance. | 53 to 88% spinning after a loss, on 64 | 1 to 8% on ten, and on 64 mostly under 10% |
 | A limit grows only while commits are quick, so homes that began late stayed small. | In a fill all homes go on from the highest limit in use. | 0.4 to 23 MiB/s a machine, on 64 | 13 to 20 |
 | A hart that waited for credit took a tick only once in an epoch. A shell on its vCPU needed several for each line. | It takes one 50 ms late at most. | Silences of up to 4.1 s, and 10.7 after a loss, on ten | Up to 1.7 s. The printer had also changed, from a shell that starts `sleep` to one process. |
-| The threads were gathered when they began to read their memory back. | Among 64 vCPUs or more, a scan prolongs the fill's lending, or takes it up again. | 140 MiB/s, on ten | 246 of 250 GiB in 25 s, on 64 |
-| In nearly every commit one of 64 machines, each time another, staged in 400 to 470 ms where the median took 110 to 140. So limits stayed near 2,500 pages. | Among 24 nodes or more, a fill's commits may take half as long again. | 520 to 1,220 MiB/s, on 64 | see [64 machines](sixty-four-machines.md) |
+| The threads were gathered when they began to read their memory back. | Among 64 vCPUs or more, a scan prolongs the fill's lending, or takes it up again. | 140 MiB/s, on ten | All but six threads had read their share of 250 GiB after 26 s, on 64 |
+| In nearly every commit one of 64 machines, each time another, staged in 400 to 470 ms where the median took 110 to 140. So limits stayed near 2,500 pages. | Among 24 nodes or more, a fill's commits may take half as long again. | 520 to 1,220 MiB/s, on 64 | 640 to 1,590, on 64 others |
 
 **Commits of twice the length, or more, lost.** The factor was changed by hand during one run on 64 machines. At 2 and 2.5 the fill made 1,200 to 2,020 MiB/s. But the lender was then so busy that its vCPUs queued at a spin lock again, with
 silences of 4.6 and 5.6 s, and the repair after a second loss took 63 s, since it reads only while commits are quick. So the factor is 1.5, it does not apply in a repair, and a fill is hurried while output waits for one. On ten machines a factor of 2 gained nothing that showed.
