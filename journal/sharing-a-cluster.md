@@ -25,3 +25,8 @@ The first version compared only the joined command and some paths, and resumed `
 The contents of the inputs are not compared.
 
 **Tests.** `tests/defects/results/runs-wait-for-a-shared-cluster` and `or-resume-takes-another-job`.
+
+## Two that wait at once
+
+One whole run of the tests failed `runs-wait-for-a-shared-cluster`. A waiter had met one idle node, and waited for the others, which a rival had reserved. The rival's short job then ran and ended, so that node started anew and hung up.
+`--wait` now tries again after a hang-up, up to 100 times. The cause was read from the messages and the code, and no test forces that order.
