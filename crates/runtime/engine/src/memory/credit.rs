@@ -50,6 +50,7 @@ struct Credit {
     waiters: BTreeSet<VcpuId>,
     /// The last epoch that has used its allowance, and how much.
     allowed: (Epoch, usize),
+    allowance: Option<usize>,
 }
 
 impl Credits {
@@ -66,9 +67,13 @@ impl Credits {
     }
 
     fn spend_allowance(&self, node: &LocalNode, home: NodeId) -> bool {
-        let (last, pages) = &mut self.accounts[&home].0.lock().allowed;
+        let Credit { allowed: (last, pages), allowance, .. } = &mut *self.accounts[&home].0.lock();
         *pages = if std::mem::replace(last, node.epoch) == node.epoch { *pages + 1 } else { 1 };
-        *pages <= node.least_undo_pages / ALLOWANCES_PER_ROOM
+        // A home may be cramped, and then keeps only so much free.
+        let spare_pages = || node.view.cramped_undo_pages(home) as usize / 2;
+        *pages
+            <= *allowance
+                .get_or_insert_with(|| spare_pages().min(node.least_undo_pages / ALLOWANCES_PER_ROOM))
     }
 
     /// Says whether credit with a home has yet to come. If so, the vCPU will be woken.
