@@ -134,7 +134,10 @@ fn play(
             && scenario.workload == Workload::CountingLinux
             && scenario.paths.contains(&"runahead_instructions")
         {
-            let has_run_ahead = || reach_of(scenario, &recorder.entries()).has("runahead_instructions");
+            let is_reached = |path: &&str| {
+                !scenario.paths.contains(path) || reach_of(scenario, &recorder.entries()).has(path)
+            };
+            let has_run_ahead = || ["runahead_instructions", "evictions"].iter().all(is_reached);
             nemesis.await_status("a vCPU to run ahead", has_run_ahead)?;
         }
         nemesis.inflict(fault)?;
