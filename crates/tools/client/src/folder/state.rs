@@ -229,15 +229,22 @@ impl StateFolder {
     }
 
     pub(crate) fn save_roster(&self, roster: &Roster) -> Result<(), Error> {
-        // The follower and the driver both save a view that comes as the guest ends, and the file has one draft.
-        static SAVING: Mutex<()> = Mutex::new(());
-        let (path, _turn) = (self.path.join("view.json"), SAVING.lock());
-        folder::save_json_durably(&path, roster).map_err(Error::file("write", &path))
+        self.save_roster_if(roster, || true)
     }
 
     /// Saves a view only if it is newer than the folder's.
     pub(crate) fn advance_roster(&self, roster: &Roster) -> Result<(), Error> {
-        if roster.view > self.roster().view { self.save_roster(roster) } else { Ok(()) }
+        self.save_roster_if(roster, || roster.view > self.roster().view)
+    }
+
+    fn save_roster_if(&self, roster: &Roster, is_wanted: impl FnOnce() -> bool) -> Result<(), Error> {
+        // The follower and the driver both save a view that comes as the guest ends, and the file has one draft.
+        static SAVING: Mutex<()> = Mutex::new(());
+        let (path, _turn) = (self.path.join("view.json"), SAVING.lock());
+        if !is_wanted() {
+            return Ok(());
+        }
+        folder::save_json_durably(&path, roster).map_err(Error::file("write", &path))
     }
 
     /// Everywhere that a member may be, the likeliest to run the devices first. It may name one twice.

@@ -40,8 +40,8 @@ pub(crate) fn keep(state: &StateFolder, run: &Run) -> Result<Option<PathBuf>, Er
         let shelf = path.parent().expect("a file is in a folder");
         folder::create_private(shelf)?;
         make_room(shelf, bytes.len() as u64)?;
-        fs::write(path, &bytes)?;
-        File::open(path)?.sync_all()?;
+        let written = fs::write(path, &bytes).and_then(|()| File::open(path)?.sync_all());
+        written.inspect_err(|_| _ = fs::remove_file(path))?;
         sync_folder_of(path).and_then(|()| sync_folder_of(shelf))
     };
     let mut attempts = places(run)
