@@ -239,6 +239,8 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [seventeenth-check](seventeenth-check.md) | Drafts, wide TLBs and the new homes, from outside and by reading. |
 | [eighteenth-check](eighteenth-check.md) | Chunks as the default, from outside. |
 | [nineteenth-check](nineteenth-check.md) | Mended stripes, the redo log, `resize`, `--reach` and large transfers, from outside. |
+| [twentieth-check](twentieth-check.md) | A lender's copies, lapses and dwindling clusters, from outside. |
+| [closing-checks](closing-checks.md) | What each of the last checks of 0.2.0 gave. |
 | [a-weeks-job](a-weeks-job.md) | A real project from an installed copy, by one page of the manual. |
 | [fifteenth-check](fifteenth-check.md) | Reviews of pairs, upgrades and real assemblers, the main job with a kill, and old suspicions. |
 | [sixteenth-check](sixteenth-check.md) | Reviews of all that changed since f15e914, the last checks, and what the fixes cost. |

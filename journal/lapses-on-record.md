@@ -59,7 +59,7 @@ Builds just before that one met 188 more faults, also with nothing lost, and one
 | `auto` becomes the default. | **No:** it stays `never`, for [these reasons](lapsing-logs.md#why-the-default-stays-off). |
 | A waiting client resumes the guest. One folder may be missing, folders may move, and old logs are refused. | Holds, but no folder may be missing during a repair or beside a log that is behind. |
 | A guest that has lost more nodes than its parities cover comes back. | Holds. |
-| A slow disk slows writers. A bad one costs its log, and holds output for under 5 s. A failed sync is never believed. | Holds for one disk, and with `auto` for more. With `always`, two hold output. So do all but one, for a command with no state folder. |
+| A slow disk slows writers. A bad one costs its log, and holds output for under 5 s. A failed sync is never believed. | Holds for one disk. With `auto`, two that hang in turn [held a synced file for 7.9 s](twentieth-check.md#what-broke). With `always`, two hold output. So do all but one, for a command with no state folder. |
 | Suspending is a sync and a stop. Snapshots of formats 1 to 3 resume. | Holds, unless two disks stay bad. Beside a disk that still hangs, only the simulator has suspended a guest. |
 | `durable_cost` is at most 1.15. | **Not shown.** Single pairs gave 0.89, 1.04, 1.66 and [1.08](where-the-time-goes.md), all on earlier builds. |
 | A fill and a replay get half of the disk's speed. | [Earlier builds](lapsing-logs.md#speed) filled at all of its speed, or at 39 to 44% when cores were short, and replayed whole pages at or above it. Random words [replay at a sixth](redo-log-on-nodes.md#speed). |
