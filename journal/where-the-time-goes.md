@@ -202,3 +202,34 @@ These ran in turn with 560f235c, at 07cf3845 and with a hub. Every answer was ch
 2. **abyss's loading** is half of the job, at 500 MIPS. Its filter has one home, and a third of the vCPUs idle behind the reader.
 3. **idba's second pass** ran at 605 MIPS here, and at 1,331 at 9d9c6202, with 19 busy cores for 28. That needs a run on a quiet host before anything else.
 4. **idba's walk, bubbles and index** take 146 to 173 s for a tenth of its instructions.
+
+## At 8485ec47 and c05fdb57, in turn with 560f235c
+
+The same shape and command, on two machines of 32 AMD EPYC cores. The first two runs of idba and the first three of the counter are of 8485ec47, which lacks only the changes for large fills and some fixes. *Busy* means that the host withheld 4 to 11% of the time.
+
+| Seconds | QEMU | The floor | 560f235c | Now | Over QEMU |
+|---|---|---|---|---|---|
+| idba | 131 | 128 | Stopped at 865, three times; one was busy | **528, 457, 468** | 3.6 |
+| abyss | 175, busy | 116 | 4 of 402 G in 45 s, busy | **286,** busy, with QEMU's 31-mers. [Part of the changes](one-busy-home.md) took 239. | 1.6, or 2.4 over a quiet 120 |
+| The counter | 4.0 | 2.4 | 55.9, over 120 (busy), 63.8 | **18.7, 16.6, 16.7,** 38.3 (busy) | 4.2 |
+
+Every finished run was right. The two quiet runs of 560f235c had done about 450 G, spins included, and were near their end. idba's busiest node ran 0.25 and 0.38 of the first two, and was 156, 161 and 166 MiB beyond its cap.
+
+| idba's phase, in the run of 468 s | From, s | G | MIPS | Half, 90% and all nodes done, s | Host cores: computing, and in the kernel | The vCPUs' time up to the 90%, in % | Why the last was last |
+|---|---|---|---|---|---|---|---|
+| Reading and counting, mostly gathered, as the sum of three rows | 0 | 121 | 1,410 | | 7, 4 | a core 24 to 64, idle 8 to 62 | |
+| Counting, reading back and refreshing, as the sum of four rows | 86 | 122 | 1,120 | | 15 to 17, 8 | running 31 to 39, idle 17 to 35, batches 11 to 18 | Votes |
+| The second pass | 195 | 72 | 1,810 | 30, 36, 40 | 19, 8 | running 49, idle 19, batches 18 | It was running |
+| Refreshing and walking | 234 | 28 | 313 | 89, 89, 89 | 13, 9 | single lines 29, a core 15, running 14, owned lines 13 | |
+| Bubbles and the index | 323 | 20 | 354 | 56, 56, 56 | 9, 6 | idle 49, spinning 23, a core 9 | |
+| Aligning | 379 | 60 | 927 | 64, 65, 65 | 18, 8 | running 41, idle 23, batches 15, single lines 9 | |
+| The rest | 444 | 4 | 188 | 20, 22, 23 | 9, 6 | idle 77, running 6 | Kernel's pages |
+
+Over abyss's whole run the vCPUs ran for 25%, waited 18% for votes, 14% for batches, 9% for busy homes and 8% for the kernel's pages, and idled for 16%.
+
+### What stands in the way
+
+1. **idba's walk, bubbles, index and end** take 168 s for an eighth of its instructions. Each miss of the walk depends on the last, the bubbles fight for locks, and the index has one thread. Those alone take longer than QEMU's whole run.
+2. **The machines wait.** In a profile, [idle polling](trials-in-one-run.md) was the largest use of the busy cores, and six settings each gained under 4%. So round trips must be overlapped, and not made cheaper.
+3. **idba counts gathered for its first 80 to 130 s,** since its table nearly fits one node then. That is as fast as spread, but it breaks the bar for the busiest node.
+4. **abyss's filter has [one home](one-busy-home.md),** and the counter runs 2.3 instructions ahead for each real one, and does nothing during its votes.
