@@ -5,7 +5,7 @@ The last code is 2ee81352. It differs from c05fdb57 by four small fixes: `--wait
 | Check | Commit | What it gave |
 |---|---|---|
 | `.ci/run`, on a clean clone | c05fdb57 | 605 of 606 in 34 minutes. `runs-wait-for-a-shared-cluster` failed, [by a race](sharing-a-cluster.md#two-that-wait-at-once). |
-| | 2ee81352 | No failure in its first 28 minutes. |
+| | 2ee81352 | All 606 passed, in 35 minutes. |
 | `make demo`'s assembly, within those | Both | Right contigs, in 7 s |
 | `make test-released` | c05fdb57 | Formats 1 to 3 resume, and 12 scripts pass. |
 | `make test-open`'s scripts | e86e697a | 29 failed as expected, and 9 did not show their bugs. They were not run again. |
